@@ -136,6 +136,9 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 	for index, child := range children {
 		names[index] = child.Name
 	}
+	if isSwitched {
+		t.reportFailure(ctx, current.source.getPath(), t.checkListingComplete(ctx, &current, names))
+	}
 	isPresent := t.removeExtras(ctx, destination, present, names, isSwitched)
 	for page := range slices.Chunk(names, pageSize) {
 		if ctx.Err() == nil {

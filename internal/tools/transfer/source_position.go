@@ -3,12 +3,19 @@ package transfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/kivane/kivo/client"
 )
 
-var errSymlinkSwitched = errors.New("extra entries were not deleted, because a symbolic link in the source's path has changed during the run")
+var (
+	errSymlinkSwitched   = errors.New("extra entries were not deleted, because a symbolic link in the source's path has changed during the run")
+	errIncompleteListing = fmt.Errorf("%w: a symbolic link in its path now leads to entries that were not copied", errUnstable)
+)
 
 // checkSourcePosition returns errUnstable unless the source directory of current is still where the run found it.
 // A directory that has left the tree may have been emptied since, so its listing is no state of the source.
@@ -16,7 +23,7 @@ var errSymlinkSwitched = errors.New("extra entries were not deleted, because a s
 func (t *transfer) checkSourcePosition(ctx context.Context, current *item) (isSwitched bool, err error) {
 	for ; current != nil; current = current.parent.copied {
 		var id fileID
-		if source := current.source; source.name == selfName {
+		if source := current.source; current.isOperand {
 			id, err = t.resolveDirectoryID(ctx, source.getPath())
 			if canonicalPath := t.canonicalPaths[source.getPath()]; id != source.id && canonicalPath != "" {
 				isSwitched = true
@@ -35,11 +42,44 @@ func (t *transfer) checkSourcePosition(ctx context.Context, current *item) (isSw
 	return isSwitched, nil
 }
 
+// checkListingComplete fails unless the sorted names, which were listed in a symbolic link's former target, include all
+// that the path of current has now. That target may be undergoing removal, and so lack a name that the path had at all times.
+func (t *transfer) checkListingComplete(ctx context.Context, current *item, names []string) error {
+	root := current
+	for !root.isOperand {
+		root = root.parent.copied
+	}
+	rootID, err := t.resolveDirectoryID(ctx, root.source.getPath())
+	if err != nil {
+		return describeSourceError(err)
+	}
+	var children []client.DirectoryEntry
+	opened, err := t.reopenPath(ctx, current.source.getPath())
+	if err == nil {
+		defer opened.close()
+		children, err = opened.listEntries(ctx, "")
+	}
+	if err != nil && !isAbsent(err) && !errors.Is(err, syscall.ENOTDIR) {
+		return err
+	}
+	for _, child := range children {
+		if _, isListed := slices.BinarySearch(names, child.Name); !isListed {
+			return errIncompleteListing
+		}
+	}
+	// After a further switch, children may be incomplete too.
+	laterID, err := t.resolveDirectoryID(ctx, root.source.getPath())
+	if err == nil && laterID != rootID {
+		return errUnstable
+	}
+	return describeSourceError(err)
+}
+
 // recordCanonicalPaths fills t.canonicalPaths. A source without an entry there is checked by its operand's path alone.
 func (t *transfer) recordCanonicalPaths(ctx context.Context, sources []operand) {
 	t.canonicalPaths = map[string]string{}
 	for _, source := range sources {
-		if source.entry.name != selfName {
+		if !source.entry.IsDirectory() {
 			continue
 		}
 		if canonicalPath, err := t.resolveCanonicalPath(ctx, source.entry.getPath()); err == nil {
@@ -78,19 +118,20 @@ func (t *transfer) resolveCanonicalPath(ctx context.Context, path string) (strin
 	return VolumePrefix + resolved, nil
 }
 
+// reopenPath opens the directory that path leads to now, for reading. The caller closes it.
+func (t *transfer) reopenPath(ctx context.Context, path string) (directory, error) {
+	if strings.HasPrefix(path, VolumePrefix) {
+		return t.openVolumePath(ctx, path)
+	}
+	return openLocalDirectory(nil, path, 0)
+}
+
 // resolveDirectoryID returns the directory that path leads to now.
 func (t *transfer) resolveDirectoryID(ctx context.Context, path string) (fileID, error) {
-	if strings.HasPrefix(path, VolumePrefix) {
-		opened, err := t.openVolumePath(ctx, path)
-		if err != nil {
-			return fileID{}, err
-		}
-		return opened.getID(), nil
-	}
-	opened, err := openLocalDirectory(nil, path, 0)
+	opened, err := t.reopenPath(ctx, path)
 	if err != nil {
 		return fileID{}, err
 	}
 	defer opened.close()
-	return opened.id, nil
+	return opened.getID(), nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/tools/transfer"
@@ -56,4 +57,40 @@ func TestSyncCopiesButDeletesNothingAfterASymlinkSwitch(t *testing.T) {
 			require.FileExists(t, filepath.Join(backup, "outer/inner/page"))
 		}
 	})
+}
+
+func TestSyncFailsIfTheFormerTargetOfASymlinkLosesFiles(t *testing.T) {
+	for name, source := range map[string]string{"path ends in a dot": "kivo:/current/site/.", "path ends in a name": "kivo:/current/site"} {
+		t.Run(name, func(t *testing.T) {
+			runEmptyFixture(t, func(t *testing.T, f *fixture) {
+				ctx := t.Context()
+				f.writeFile("site/inner/page", 10)
+				switchSymlink := func(target string) {
+					require.NoError(t, f.reader.Symlink(ctx, target, "/next"))
+					require.NoError(t, f.reader.Rename(ctx, "/next", "/current"))
+				}
+				f.syncPaths(transfer.Options{}, f.source, "kivo:/release-2")
+				for _, hasCopy := range []bool{false, true} {
+					f.syncPaths(transfer.Options{}, f.source, "kivo:/release-1")
+					switchSymlink("release-1")
+					backup := t.TempDir()
+					if hasCopy {
+						f.syncPaths(transfer.Options{}, source, backup)
+					}
+					// The deletion of the marker precedes the listing of any subdirectory.
+					require.NoError(t, os.Mkdir(filepath.Join(backup, "marker"), 0o755))
+					deploy := sync.OnceFunc(func() {
+						switchSymlink("release-2")
+						require.NoError(t, f.reader.Remove(ctx, "/release-1/site/inner/page"))
+					})
+					options := f.getOptions(transfer.Options{DeletesExtras: true})
+					options.Parallelism, options.OnChange = 1, func(transfer.Action, string) { deploy() }
+					assert.Error(t, transfer.Sync(ctx, source, backup, options, &transfer.Progress{}))
+					if hasCopy {
+						require.FileExists(t, filepath.Join(backup, "inner/page"))
+					}
+				}
+			})
+		})
+	}
 }
