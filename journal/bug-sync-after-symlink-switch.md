@@ -6,4 +6,4 @@
 - **Fix.** The check also accepts the operand's canonical path, as resolved at the start. If only that path holds, `--delete` removes no extras and fails their directory.
 - **Rejected by reasoning.** The canonical path alone: a deployment that switches the link and then removes the old release would empty the backup.
 - **Tests.** `TestSyncCopiesButDeletesNothingAfterASymlinkSwitch`, `regression/connectors/sync_fails_after_symlink_switch.py`.
-- **Cost** (reasoned, not timed). One more path resolution per operand, and per directory after a switch. A copy lacks the files that were removed from the old release before their listing.
+- **Cost** (reasoned, not timed). One more path resolution per operand, and per directory after a switch. The copy then lacked files that were removed from the old release, [until a later fix](bug-sync-omits-files-after-symlink-switch.md).
