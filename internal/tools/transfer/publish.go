@@ -43,23 +43,29 @@ func findLeftovers(entries []client.DirectoryEntry, names []string) []client.Dir
 }
 
 // publishInode calls create to make the complete copy of a non-directory under a temporary name, and then renames it.
-// If isDirect, it tries the final name first.
-func (t *transfer) publishInode(ctx context.Context, current item, isDirect bool, create func(name string) error) error {
+// If create returns a writer, even with an error, publishInode closes it, and that writer publishes the copy.
+// If isDirect, which excludes a writer, it tries the final name first.
+func (t *transfer) publishInode(ctx context.Context, current item, isDirect bool, create func(name string) (fileWriter, error)) error {
 	parent := current.parent
 	if parent.isChanged.Store(true); t.IsDryRun {
 		return t.freeName(ctx, current)
 	}
 	if isDirect {
-		if err := create(current.name); !errors.Is(err, syscall.EEXIST) {
+		if _, err := create(current.name); !errors.Is(err, syscall.EEXIST) {
 			return err
 		}
 	}
 	temporaryName := getTemporaryStem(current.name) + rand.Text()
-	err := create(temporaryName)
+	writer, err := create(temporaryName)
+	if writer != nil {
+		defer writer.close()
+	}
 	if err == nil {
 		err = t.freeName(ctx, current)
 	}
-	if err == nil {
+	if err == nil && writer != nil {
+		err = writer.publish(ctx, current.name)
+	} else if err == nil {
 		err = parent.rename(ctx, temporaryName, current.name)
 	}
 	if err != nil {

@@ -1,0 +1,25 @@
+# A killed copy left a partial file
+
+- **Found by** a comparison of the documents: one promised that `cp` and `sync` leave no partial file, and another excepted SIGKILL.
+- **Symptom.** `.kivo-partial-*` stayed, with its space, until a run copied the same name again.
+- **Cause.** A large file was written under a temporary name, which only the command itself removed.
+- **Fix.** A regular file has no name until it is complete. In the volume, one log entry creates and unlinks it, and marks it as one that may gain a link.
+  It is collected like any unlinked file once no session has it open. Its link replaces the old file atomically. A local destination uses `O_TMPFILE`.
+- **Tests.** `connectors/killed_copy_leaves_partial_file`, `TestAnonymousFileIsCollectedUnlessItIsOpenOrLinked`.
+- **Cost** (reasoned, not timed). A rule of cluster version 3. A file without a parent is in no region's subtree, so a remote region may pay more round trips for it.
+
+## Open: destinations without `O_TMPFILE`
+
+A process that writes by system calls to such a file system needs a name for its file, and runs no code after SIGKILL. So no fix exists in the command.
+A Kivo mount is one of them, whenever the command cannot bypass it. `O_TMPFILE` in the mount would fix that case, and was not attempted.
+`connectors/killed_copy_through_mount_leaves_partial_file` is expected to fail.
+
+`linkat` replaces no name, so a local replacement has a temporary name between two system calls. That file is complete, as are a symbolic link, a special file and a hard link under theirs.
+
+## What an import does not keep
+
+The same comparison found the claim that an import keeps all attributes. No change of the command can make it true; this is reasoned, and nothing was attempted.
+
+- **ctime.** It never decreases, so that programs can detect changes by it, and every further link or entry that the import adds raises it. The source's older value contradicts that rule.
+- **Inode numbers** encode the shard, and the volume stores no **birth time**.
+- **ACLs.** Neither mounts nor shards evaluate them, so a stored one would claim a protection that nothing enforces. They need a new feature of the volume. A path with a POSIX ACL fails the run.
