@@ -6,7 +6,10 @@
 - **Fix.** A regular file has no name until it is complete. In the volume, one log entry creates and unlinks it, and marks it as one that may gain a link.
   It is collected like any unlinked file once no session has it open. Its link replaces the old file atomically. A local destination uses `O_TMPFILE`.
 - **Tests.** `connectors/killed_copy_leaves_partial_file`, `TestAnonymousFileIsCollectedUnlessItIsOpenOrLinked`.
-- **Cost** (reasoned, not timed). A rule of cluster version 3. A file without a parent is in no region's subtree, so a remote region may pay more round trips for it.
+- **Cost.** A rule of cluster version 3. A sync of 12 files of 2 MiB from europe, one at a time, took 7.9 to 8.4 s instead of 5.6 to 6.3 s (three runs each, not alternating, on an
+  overloaded machine). The inferred cause is that a file without a parent is in no region's subtree.
+- **On a nearly full volume** a copy that does not fit fails, keeps the old file and leaves no name. A smaller one then failed too, for 50 to 80 s, presumably until the sweep
+  took the uncommitted chunks. Version 2 also refused it at 25 s, and was not watched for longer.
 
 ## Open: destinations without `O_TMPFILE`
 
