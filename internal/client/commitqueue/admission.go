@@ -26,6 +26,8 @@ type pipeline struct {
 	// revocableCount counts the commits from the first unconfirmed one on.
 	revocableCount int
 	uploadingSize  int
+	// mayRollBack is set if recovery may miss the chunks of one of the commits.
+	mayRollBack bool
 }
 
 func (earlier *pipeline) add(submitted *Commit) {
@@ -37,6 +39,7 @@ func (earlier *pipeline) add(submitted *Commit) {
 	if earlier.revocableCount > 0 || submitted.attempt.hasUnconfirmedChunks {
 		earlier.revocableCount++
 	}
+	earlier.mayRollBack = earlier.mayRollBack || submitted.attempt.hasUnconfirmedChunks && !submitted.attempt.isStoredBeforeRecovery
 	earlier.uploadingSize += submitted.getUploadingSize()
 }
 
@@ -46,13 +49,14 @@ func (earlier *pipeline) admits(next *Commit) bool {
 	if earlier.predecessor == 0 && (earlier.hasUnanswered || earlier.revocableCount > 0) {
 		return false
 	}
-	if earlier.unansweredExtentCount >= maxUnansweredExtentCount {
+	if earlier.unansweredExtentCount >= maxUnansweredExtentCount || earlier.revocableCount >= maxRevocableCount {
 		return false
 	}
-	if earlier.revocableCount == 0 && len(next.uploads) == 0 {
+	// This must not wait for an answer. After a region's failure, that arrives only when the write lease has passed on.
+	if !earlier.mayRollBack && len(next.uploads) == 0 {
 		return true
 	}
-	if next.IsSingleUse || next.isRepeated || earlier.revocableCount >= maxRevocableCount {
+	if next.IsSingleUse || next.isRepeated {
 		return false
 	}
 	// Recovery would roll the commit back while its chunks wait, which adds to an overload, or might be unable to decide it.
@@ -75,7 +79,7 @@ func (queue *Queue[T]) submitNext(now time.Time) Action[T] {
 		case next.state == Sealed && earlier.admits(next):
 			hasUploads := len(next.uploads) > 0
 			next.state = Submitted
-			next.attempt = attempt{time: now, hasUnconfirmedChunks: hasUploads, isRevocable: hasUploads || earlier.revocableCount > 0}
+			next.attempt = attempt{time: now, hasUnconfirmedChunks: hasUploads, isRevocable: hasUploads || earlier.mayRollBack}
 			return Action[T]{Kind: Submit, Commit: item, Predecessor: earlier.predecessor}
 		default:
 			return Action[T]{}

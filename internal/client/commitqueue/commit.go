@@ -3,6 +3,8 @@ package commitqueue
 import (
 	"slices"
 	"time"
+
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // State is the position of a commit in the protocol.
@@ -73,7 +75,9 @@ type attempt struct {
 	time     time.Time
 	// hasUnconfirmedChunks is set if uploads were running at the submission.
 	hasUnconfirmedChunks bool
-	// isRevocable is set if the commit or an unfinished earlier one had unconfirmed chunks.
+	// isStoredBeforeRecovery is set if they all succeeded within volume.RollbackFreeTime, so that recovery can only confirm them.
+	isStoredBeforeRecovery bool
+	// isRevocable is set if the chunks of the commit, or of an earlier one, could cause a rollback at the submission.
 	isRevocable                     bool
 	hasFailedUpload, hasSweptChunks bool
 	// isAnswerLate lets the confirmation precede the answer, and isConfirmed is set once it has.
@@ -132,6 +136,14 @@ func (commit *Commit) IsAwaitingAnswer(sequence uint64) bool {
 // IsStoredBeforeAnswer reports whether the chunks that the Write left unconfirmed are stored, and the Write is unanswered.
 func (commit *Commit) IsStoredBeforeAnswer() bool {
 	return commit.state == Submitted && commit.attempt.hasUnconfirmedChunks && len(commit.uploads) == 0 && !commit.attempt.hasFailedUpload
+}
+
+// observeStoredChunks sets isStoredBeforeRecovery. now must not precede the end of any upload.
+func (commit *Commit) observeStoredChunks(now time.Time) {
+	current := &commit.attempt
+	if current.hasUnconfirmedChunks && len(commit.uploads) == 0 && !current.hasFailedUpload && now.Sub(current.time) < volume.RollbackFreeTime {
+		current.isStoredBeforeRecovery = true
+	}
 }
 
 // MarkAnswerLate lets the confirmation of the current submission precede its answer. That affects only speed.

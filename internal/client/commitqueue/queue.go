@@ -20,8 +20,6 @@ package commitqueue
 import (
 	"slices"
 	"time"
-
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // ActionKind is a kind of work for the caller.
@@ -98,23 +96,25 @@ func (queue *Queue[T]) Next(now time.Time) Action[T] {
 	if len(queue.items) == 0 {
 		return Action[T]{}
 	}
-	if action := queue.decideFirst(now); action.Kind != None {
+	for _, item := range queue.items {
+		item.getCommit().observeStoredChunks(now)
+	}
+	if action := queue.decideFirst(); action.Kind != None {
 		return action
 	}
 	return queue.submitNext(now)
 }
 
-func (queue *Queue[T]) decideFirst(now time.Time) Action[T] {
+func (queue *Queue[T]) decideFirst() Action[T] {
 	first := queue.items[0].getCommit()
 	startAction := func(kind ActionKind, next State) Action[T] {
 		first.state = next
 		return Action[T]{Kind: kind, Commit: queue.items[0]}
 	}
-	isRollbackFree := now.Sub(first.attempt.time) < volume.RollbackFreeTime
 	switch first.state {
 	case Submitted:
 		// Readers wait for the confirmation, so it overlaps the release of the Write.
-		if first.attempt.isAnswerLate && !first.attempt.isConfirmed && first.IsStoredBeforeAnswer() && isRollbackFree {
+		if first.attempt.isAnswerLate && !first.attempt.isConfirmed && first.attempt.isStoredBeforeRecovery {
 			first.attempt.isConfirmed = true
 			return Action[T]{Kind: ConfirmIrrevocably, Commit: queue.items[0], Predecessor: first.attempt.sequence}
 		}
@@ -125,7 +125,7 @@ func (queue *Queue[T]) decideFirst(now time.Time) Action[T] {
 			return queue.finishFirst(nil)
 		case first.attempt.hasFailedUpload:
 			return startAction(AwaitRecovery, Recovering)
-		case isRollbackFree:
+		case first.attempt.isStoredBeforeRecovery:
 			return startAction(ConfirmIrrevocably, Durable)
 		default:
 			return startAction(Confirm, Confirming)

@@ -8,9 +8,6 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// voidExpiry marks a Lease that is never renewed again.
-const voidExpiry = -1
-
 // Lease covers the grants of one shard that arrived on one stream in one epoch.
 // A cache stores the pointer with each leased fact. An expired Lease may be
 // renewed; the facts of a void one are usable again only after revalidation.
@@ -22,6 +19,7 @@ type Lease struct {
 	origin time.Time
 	// expiry is in nanoseconds after origin. Writers hold the session's mutex.
 	expiry atomic.Int64
+	isVoid atomic.Bool
 	// writeLeaseCount counts the write leases that end with this lease and have not been returned.
 	writeLeaseCount atomic.Int64
 }
@@ -41,10 +39,18 @@ func (lease *Lease) Age() time.Duration { return time.Since(lease.origin) }
 
 // Remaining returns how long the grants stay valid without another renewal. Time in suspend counts.
 func (lease *Lease) Remaining() time.Duration {
-	if lease == nil {
+	if lease.IsVoid() {
 		return 0
 	}
-	now, expiry := time.Now(), lease.origin.Add(time.Duration(lease.expiry.Load()))
+	return getRemainingTime(lease.getExpiry())
+}
+
+func (lease *Lease) getExpiry() time.Time {
+	return lease.origin.Add(time.Duration(lease.expiry.Load()))
+}
+
+func getRemainingTime(expiry time.Time) time.Duration {
+	now := time.Now()
 	return max(0, suspend.AdjustDeadline(expiry, volume.LeaseTerm, now).Sub(now))
 }
 
@@ -52,7 +58,24 @@ func (lease *Lease) Remaining() time.Duration {
 func (lease *Lease) IsValid() bool { return lease.Remaining() > 0 }
 
 // IsVoid reports whether the lease has ended permanently.
-func (lease *Lease) IsVoid() bool { return lease == nil || lease.expiry.Load() == voidExpiry }
+func (lease *Lease) IsVoid() bool { return lease == nil || lease.isVoid.Load() }
+
+// KeepsWriteLeases reports whether the replica behind origin cannot have revoked the write leases that end with lease, which may be nil.
+// That outlasts a move of the shard, which voids lease: a replica revokes them only when their epoch has run out.
+func (origin Stream) KeepsWriteLeases(lease *Lease) bool {
+	if lease == nil {
+		return false
+	}
+	if getRemainingTime(lease.getExpiry()) > 0 {
+		return true
+	}
+	// The heartbeats for the stream's other shards renew the epoch too.
+	stream := origin.stream
+	stream.session.mu.Lock()
+	defer stream.session.mu.Unlock()
+	report := stream.replicas[lease.shard]
+	return report.epoch == lease.epoch && getRemainingTime(report.expiry) > 0
+}
 
 // AddWriteLeases adds delta to the number of write leases that end with lease, which may be nil.
 // While there are any, the shard leaves a failing replica before the lease ends.

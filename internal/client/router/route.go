@@ -185,7 +185,7 @@ func (session *Session) resolveLeaseLocked(route *route, epoch uint64) *Lease {
 
 func (session *Session) voidLeaseLocked(route *route) {
 	if lease := route.lease.Swap(nil); lease != nil {
-		lease.expiry.Store(voidExpiry)
+		lease.isVoid.Store(true)
 		session.mu.voidedLeases = append(session.mu.voidedLeases, lease)
 	}
 }

@@ -20,7 +20,9 @@ const (
 	// dataDelay bounds how long changes stay unsealed.
 	dataDelay = time.Second
 	// maxLeaseAttemptCount bounds the leases that one change acquires.
-	maxLeaseAttemptCount = 3
+	maxLeaseAttemptCount = maxRecalledLeaseCount + 1
+	// maxRecalledLeaseCount bounds the recalled leases that one truncation acquires. The last may still expire.
+	maxRecalledLeaseCount = 3
 )
 
 // File holds the unfinished changes of one inode, of any type.
@@ -92,10 +94,8 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 	if err := table.config.Marks.Commit(ctx, inode, lostwrites.AnyMark); err != nil {
 		return nil, err
 	}
-	// A lease that has expired during the registration may have passed on, and the change would then be lost.
-	// The last attempt uses it all the same, so that repeated failovers cannot starve the caller.
 	for attempt := 1; ; attempt++ {
-		changed, err := file.tryLeasedChange(ctx, requested, attempt == maxLeaseAttemptCount)
+		changed, err := file.tryLeasedChange(ctx, requested, attempt)
 		if !errors.Is(err, errUnregistered) {
 			return changed, err
 		}
@@ -103,7 +103,7 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 }
 
 // tryLeasedChange is tryChange with the lease, the registration and the budget that requested needs.
-func (file *File) tryLeasedChange(ctx context.Context, requested change, isLastAttempt bool) (changed *commit, err error) {
+func (file *File) tryLeasedChange(ctx context.Context, requested change, attempt int) (changed *commit, err error) {
 	lease := requested.pinned
 	if lease == nil {
 		if lease, err = file.table.config.Leases.Acquire(ctx, file.id, requested.mode); err != nil {
@@ -121,7 +121,7 @@ func (file *File) tryLeasedChange(ctx context.Context, requested change, isLastA
 			return nil, err
 		}
 		// Under a recalled lease a truncation commits at once, so other clients would see the file without the write that follows.
-		if !isLastAttempt && (!lease.IsValid() || requested.size == 0 && lease.IsRecalled()) {
+		if needsNextLease(lease, attempt) || attempt < maxRecalledLeaseCount && requested.size == 0 && lease.IsRecalled() {
 			return nil, errUnregistered
 		}
 	}

@@ -3,6 +3,7 @@ package writeback
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +26,11 @@ const registrationIdleTime = 2 * dataDelay
 
 var errUnregistered = errors.New("the client is not registered as a writer under the lease")
 
-// registration keeps one use of lease and one reference to its File. It is in effect once commit has succeeded.
+// registration keeps one reference to its File. It is in effect once commit has succeeded.
 type registration struct {
-	lease        *writelease.Lease
+	lease *writelease.Lease
+	// releaseLease ends the registration's use of lease. Later calls do nothing.
+	releaseLease func()
 	commit       *commit
 	isAppendOnly bool
 	// idleTimer is nil if isAppendOnly is set.
@@ -107,7 +110,8 @@ func (file *File) startRegistration(lease *writelease.Lease, isAppend bool) *com
 		return nil
 	}
 	registering := file.addWriterCommitLocked(lease.Session())
-	file.setRegistrationLocked(lease, registering, isAppend)
+	// The entry replaces that of the pins of an earlier lease.
+	file.setRegistrationLocked(lease, registering, isAppend && file.pinCount == 0)
 	file.startSyncLocked()
 	return registering
 }
@@ -125,7 +129,7 @@ func (file *File) setRegistrationLocked(lease *writelease.Lease, registering *co
 	lease.Retain()
 	file.table.acquireFile(file.id)
 	file.dropRegistrationLocked()
-	added := &registration{lease: lease, commit: registering, isAppendOnly: isAppendOnly}
+	added := &registration{lease: lease, releaseLease: sync.OnceFunc(lease.Release), commit: registering, isAppendOnly: isAppendOnly}
 	if !isAppendOnly {
 		added.idleTimer = time.AfterFunc(registrationIdleTime, func() { file.handleIdleTimer(added) })
 	}
@@ -135,7 +139,7 @@ func (file *File) setRegistrationLocked(lease *writelease.Lease, registering *co
 func (file *File) dropRegistrationLocked() {
 	if dropped := file.registration; dropped != nil {
 		file.registration = nil
-		dropped.lease.Release()
+		dropped.releaseLease()
 		file.table.releaseFile(file)
 	}
 }
@@ -172,7 +176,14 @@ func (file *File) deregisterIfRecalled(lease *writelease.Lease) {
 
 // deregisterLocked starts to remove the client's entry, behind the file's commits. It does so only after the last pin.
 func (file *File) deregisterLocked() {
-	if file.isDeregistrationDeferred = file.pinCount > 0; file.registration == nil || file.isDeregistrationDeferred {
+	if file.isDeregistrationDeferred = file.pinCount > 0; file.registration == nil {
+		return
+	}
+	if file.isDeregistrationDeferred {
+		// Each pin keeps its own lease. It must not keep a later one, for whose successor a call would wait.
+		if file.registration.lease.IsRecalled() {
+			file.registration.releaseLease()
+		}
 		return
 	}
 	file.abortEndedSessionLocked()
@@ -222,6 +233,20 @@ func (table *Table) HoldLease(ctx context.Context, inode volume.InodeID) (*write
 
 // PinLease takes the exclusive lease of inode and registers under it. onRecall is that of writelease.Lease.Pin.
 func (table *Table) PinLease(ctx context.Context, inode volume.InodeID, onRecall func()) (*Pin, error) {
+	for attempt := 1; ; attempt++ {
+		if pin, err := table.tryPinLease(ctx, inode, onRecall, attempt); !errors.Is(err, errUnregistered) {
+			return pin, err
+		}
+	}
+}
+
+// needsNextLease reports whether lease has expired during the registration of this attempt, so that changes under it could be lost.
+// The last attempt uses it all the same, so that repeated failovers cannot starve the caller.
+func needsNextLease(lease *writelease.Lease, attempt int) bool {
+	return attempt < maxLeaseAttemptCount && lease.IsExpired()
+}
+
+func (table *Table) tryPinLease(ctx context.Context, inode volume.InodeID, onRecall func(), attempt int) (*Pin, error) {
 	file := table.acquireFile(inode)
 	lease, err := table.config.Leases.AcquireForPin(ctx, inode)
 	if err != nil {
@@ -231,7 +256,10 @@ func (table *Table) PinLease(ctx context.Context, inode volume.InodeID, onRecall
 	file.mu.Lock()
 	file.pinCount++
 	file.mu.Unlock()
-	if err := file.register(ctx, lease, false); err != nil {
+	if err = file.register(ctx, lease, false); err == nil && needsNextLease(lease, attempt) {
+		err = errUnregistered
+	}
+	if err != nil {
 		lease.Release()
 		file.endPin(lease)
 		return nil, err

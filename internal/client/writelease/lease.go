@@ -57,8 +57,11 @@ func (lease *Lease) IsConfirmedBy(later *Lease) bool {
 // IsTransient reports whether the lease ended with its grant, so that no recall will come.
 func (lease *Lease) IsTransient() bool { return lease.id.number == 0 }
 
-// IsValid reports whether the lease excludes other sessions now.
+// IsValid reports whether the lease excludes other sessions now, and the client still uses the replica that granted it.
 func (lease *Lease) IsValid() bool { return lease.term.IsValid() }
+
+// IsExpired reports whether the file may have passed to another session. A move to another replica does not cause that.
+func (lease *Lease) IsExpired() bool { return !lease.id.stream.KeepsWriteLeases(lease.term) }
 
 // Retain adds a use to a lease that has one.
 func (lease *Lease) Retain() {
@@ -102,11 +105,15 @@ func (lease *Lease) Pin(onRecall func()) *Pin {
 	manager := lease.manager
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
-	if manager.files[lease.inode] == nil {
-		manager.files[lease.inode] = &fileState{}
+	file := manager.files[lease.inode]
+	if file == nil {
+		file = &fileState{}
+		manager.files[lease.inode] = file
 	}
-	manager.files[lease.inode].pinned = lease
-	if pending := manager.files[lease.inode].request; pending != nil {
+	if !slices.Contains(file.pinned, lease) {
+		file.pinned = append(file.pinned, lease)
+	}
+	if pending := file.request; pending != nil {
 		close(pending.pinAdded)
 		pending.pinAdded = make(chan struct{})
 	}
@@ -135,8 +142,8 @@ func (pin *Pin) Release() {
 		return
 	}
 	lease.pins = slices.Delete(lease.pins, position, position+1)
-	if file := manager.files[lease.inode]; len(lease.pins) == 0 && file != nil && file.pinned == lease {
-		file.pinned = nil
+	if file := manager.files[lease.inode]; len(lease.pins) == 0 && file != nil {
+		file.pinned = slices.DeleteFunc(file.pinned, func(pinned *Lease) bool { return pinned == lease })
 		manager.pruneLocked(lease.inode)
 	}
 	lease.useCount--

@@ -4,6 +4,7 @@ package writelease
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,8 +57,8 @@ type leaseID struct {
 type fileState struct {
 	// current takes new changes. It is never recalled.
 	current *Lease
-	// pinned takes new changes even if it is recalled, because they may hold what its pins wait for.
-	pinned *Lease
+	// pinned holds the leases that have pins. See getUsablePinned.
+	pinned []*Lease
 	// request is in flight. One at a time keeps the tokens of a file in the order of its changes.
 	request *request
 }
@@ -108,8 +109,8 @@ func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, messa
 		// A lease that was requested during this call is used even if it has expired, so that a failover cannot starve the caller.
 		// The call is concurrent with the changes of the next holder. A later call is not, and they could undo its change.
 		isRequested := pending != nil && pending.number > earlierRequestCount
-		if held.covers(message.Mode) && (isRequested || held.IsValid()) {
-			return manager.preferPinned(held), nil
+		if held.covers(message.Mode) && (isRequested || held.IsValid() || pending == nil && !held.IsExpired()) {
+			return held, nil
 		}
 		held.Release()
 		if pending == nil {
@@ -118,21 +119,6 @@ func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, messa
 			}
 		}
 	}
-}
-
-// preferPinned exchanges one use of held for one of the file's pinned lease, if there is one.
-// A change under a later token would hide other sessions' changes from the fence of the pinned ones.
-func (manager *Manager) preferPinned(held *Lease) *Lease {
-	manager.mu.Lock()
-	defer manager.mu.Unlock()
-	file := manager.files[held.inode]
-	if file == nil || file.pinned == nil || file.pinned.session != held.session {
-		return held
-	}
-	file.pinned.useCount++
-	held.useCount--
-	held.returnIfUnusedLocked()
-	return file.pinned
 }
 
 func (manager *Manager) useOrRequest(inode volume.InodeID, message *metapb.AcquireWriteLease) (*Lease, *request, error) {
@@ -146,10 +132,10 @@ func (manager *Manager) useOrRequest(inode volume.InodeID, message *metapb.Acqui
 	if file == nil {
 		file = &fileState{}
 	}
-	switch {
-	case file.hasUsablePin(session):
-		file.pinned.useCount++
-		return file.pinned, nil, nil
+	switch pinned := file.getUsablePinned(session); {
+	case pinned != nil:
+		pinned.useCount++
+		return pinned, nil, nil
 	case file.current != nil && file.current.session == session && file.current.covers(message.Mode) && file.current.IsValid():
 		file.current.useCount++
 		return file.current, nil, nil
@@ -165,22 +151,43 @@ func (manager *Manager) useOrRequest(inode volume.InodeID, message *metapb.Acqui
 	return nil, file.request, nil
 }
 
-// hasUsablePin accepts nil.
-func (file *fileState) hasUsablePin(session *router.Session) bool {
-	return file != nil && file.pinned != nil && file.pinned.session == session && !file.pinned.term.IsVoid()
+// getUsablePinned returns the pinned lease that takes new changes, or nil. It accepts a nil receiver.
+//
+// While the next lease may wait for a pin, no call waits for the next lease, because the pin may wait for that call. So a pinned
+// lease takes changes after its recall, and after a move to another replica. Once it is both void and expired, they could only be lost.
+func (file *fileState) getUsablePinned(session *router.Session) *Lease {
+	if file == nil {
+		return nil
+	}
+	for _, pinned := range slices.Backward(file.pinned) {
+		if pinned.session == session && (!pinned.IsVoid() || !pinned.IsExpired()) {
+			return pinned
+		}
+	}
+	return nil
 }
 
-// wait returns neither a lease nor an error if inode has a pinned one. That pin may wait for the caller, and pending waits for the pin.
+// hasPins accepts a nil receiver.
+func (file *fileState) hasPins() bool { return file != nil && len(file.pinned) > 0 }
+
+// wait returns neither a lease nor an error if inode may have a usable pinned one. That pin may wait for the caller, and pending waits for the pin.
 func (manager *Manager) wait(ctx context.Context, inode volume.InodeID, pending *request) (*Lease, error) {
 	session := manager.config.GetSession()
 	manager.mu.Lock()
-	isPinned, pinAdded := manager.files[inode].hasUsablePin(session), pending.pinAdded
+	file := manager.files[inode]
+	isPinned, pinAdded := file.getUsablePinned(session) != nil, pending.pinAdded
+	var pollTimeout <-chan time.Time
+	if file.hasPins() {
+		// A late heartbeat reply can renew a void lease.
+		pollTimeout = time.After(expiryPollInterval)
+	}
 	manager.mu.Unlock()
 	if !isPinned {
 		select {
 		case <-pending.done:
 			return pending.lease, pending.err
 		case <-pinAdded:
+		case <-pollTimeout:
 		case <-ctx.Done():
 		}
 	}
@@ -240,8 +247,7 @@ func (manager *Manager) Return(inode volume.InodeID) {
 func (manager *Manager) IsPinned(inode volume.InodeID) bool {
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
-	file := manager.files[inode]
-	return file != nil && file.pinned != nil
+	return manager.files[inode].hasPins()
 }
 
 // HandleRecall implements router.Config.OnWriteRecall.
@@ -305,7 +311,7 @@ func (manager *Manager) retireCurrentLocked(file *fileState) {
 }
 
 func (manager *Manager) pruneLocked(inode volume.InodeID) {
-	if file := manager.files[inode]; file != nil && *file == (fileState{}) {
+	if file := manager.files[inode]; file != nil && file.current == nil && file.request == nil && !file.hasPins() {
 		delete(manager.files, inode)
 	}
 }

@@ -328,11 +328,13 @@ func (x *WriteFence) GetIsBuffered() bool {
 
 // LastWrite is the highest token under which a file was changed.
 type LastWrite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
-	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Token   uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	// The highest token of any other session. Cluster version 3 sets it.
+	OtherSessionToken uint64 `protobuf:"varint,3,opt,name=other_session_token,json=otherSessionToken,proto3" json:"other_session_token,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LastWrite) Reset() {
@@ -375,6 +377,13 @@ func (x *LastWrite) GetToken() uint64 {
 func (x *LastWrite) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *LastWrite) GetOtherSessionToken() uint64 {
+	if x != nil {
+		return x.OtherSessionToken
 	}
 	return 0
 }
@@ -702,10 +711,11 @@ const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x1b\n" +
 	"\tis_append\x18\x02 \x01(\bR\bisAppend\x12\x1f\n" +
 	"\vis_buffered\x18\x03 \x01(\bR\n" +
-	"isBuffered\";\n" +
+	"isBuffered\"k\n" +
 	"\tLastWrite\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\"S\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\x12.\n" +
+	"\x13other_session_token\x18\x03 \x01(\x04R\x11otherSessionToken\"S\n" +
 	"\x11AcquireWriteRight\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12(\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x14.kivo.meta.WriteModeR\x04mode\"\x91\x01\n" +

@@ -110,6 +110,7 @@ func (m *LastWrite) CloneVT() *LastWrite {
 	r := new(LastWrite)
 	r.Token = m.Token
 	r.Session = m.Session
+	r.OtherSessionToken = m.OtherSessionToken
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -460,6 +461,11 @@ func (m *LastWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OtherSessionToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherSessionToken))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Session != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Session))
@@ -822,6 +828,9 @@ func (m *LastWrite) SizeVT() (n int) {
 	}
 	if m.Session != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Session))
+	}
+	if m.OtherSessionToken != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherSessionToken))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1467,6 +1476,25 @@ func (m *LastWrite) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Session |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherSessionToken", wireType)
+			}
+			m.OtherSessionToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherSessionToken |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -71,13 +71,20 @@ func needsLease(write *metapb.Write) bool {
 // checkFence refuses buffered changes whose lease has lapsed, if they would undo a later change of another session.
 func (m *mutation) checkFence(file *inodeRecord, write *metapb.Write) syscall.Errno {
 	fence := write.Fence
-	isLater := func(last *metapb.LastWrite) bool {
-		return last.GetToken() > fence.Token && last.Session != uint64(m.Session)
-	}
+	isLater := func(last *metapb.LastWrite) bool { return m.getOtherSessionToken(last) > fence.Token }
 	if fence.GetIsBuffered() && needsLease(write) && (isLater(file.LastChange) || !fence.IsAppend && isLater(file.LastAppend)) {
 		return syscall.ECANCELED
 	}
 	return 0
+}
+
+// getOtherSessionToken returns the highest token in last, which may be nil, of a session other than the mutation's.
+// A session's own change under a later lease must not hide that token from the changes of its earlier lease.
+func (m *mutation) getOtherSessionToken(last *metapb.LastWrite) uint64 {
+	if last.GetSession() == uint64(m.Session) {
+		return last.GetOtherSessionToken()
+	}
+	return last.GetToken()
 }
 
 // accountCreate adds the entry of a create to directory. It keeps an explicit mtime that was set while the create was buffered.
@@ -103,7 +110,16 @@ func (m *mutation) raiseFence(file *inodeRecord, write *metapb.Write) {
 	if write.Fence.GetIsAppend() {
 		last = &file.LastAppend
 	}
-	if token := write.Fence.GetToken(); token > (*last).GetToken() && needsLease(write) && file.fileType() == syscall.S_IFREG {
-		*last = &metapb.LastWrite{Token: token, Session: uint64(m.Session)}
+	token, previous := write.Fence.GetToken(), *last
+	switch {
+	case token == 0 || !needsLease(write) || file.fileType() != syscall.S_IFREG:
+		return
+	case token > previous.GetToken():
+		*last = &metapb.LastWrite{Token: token, Session: uint64(m.Session), OtherSessionToken: m.getOtherSessionToken(previous)}
+	case previous.Session != uint64(m.Session):
+		*last = &metapb.LastWrite{Token: previous.Token, Session: previous.Session, OtherSessionToken: max(token, previous.OtherSessionToken)}
+	}
+	if m.Version < volume.ClusterVersion3 {
+		(*last).OtherSessionToken = 0
 	}
 }
