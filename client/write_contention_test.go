@@ -46,7 +46,7 @@ func TestLongQueueOfWritersSharesItsCommits(t *testing.T) {
 
 func TestWriteThroughWaitsForALaterPin(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		const name = "file"
+		const name = "mapped"
 		first, second := connectClient(t, cluster, "east"), connectClient(t, cluster, "europe")
 		first.save(name, nil)
 		early, written := first.openPinned(name), second.open(name, os.O_WRONLY)

@@ -1,9 +1,11 @@
-"""The write lease of one file passes from mount to mount at one commit per writer, so a long queue takes over 30 s.
+"""A long queue for the write lease of one file must not take one turn of commits per writer.
 
 Trigger: 600 clients of the Go API, a third in each region, each write once to one file at offset 0. No fault.
 Expected: no write waits 30 s.
-Actual: they are served in order at about 11 per second. The control appends instead, which needs no exclusive lease.
+The control appends instead, which needs no exclusive lease. With --pinned, each writer pins the lease during its write.
 """
+
+import sys
 
 from devcluster import DevCluster, PromiseBroken, build_go_program, run_script
 
@@ -36,6 +38,7 @@ func main() {
 		flags |= os.O_APPEND
 	}
 	files, durations := make([]*client.File, clientCount), make([]time.Duration, clientCount)
+	volumes := make([]*client.Client, clientCount)
 	var workers sync.WaitGroup
 	for firstIndex := range connectorCount {
 		workers.Go(func() {
@@ -43,6 +46,7 @@ func main() {
 				region := []string{"east", "west", "europe"}[index%3]
 				volume, err := client.Connect(context.Background(), client.Options{ConfigPath: os.Args[1] + "/" + region + "/client.yaml"})
 				requireSuccess(err)
+				volumes[index] = volume
 				files[index], err = volume.OpenFile(context.Background(), "file", flags, 0o644)
 				requireSuccess(err)
 			}
@@ -52,7 +56,14 @@ func main() {
 	for index, file := range files {
 		workers.Go(func() {
 			start := time.Now()
+			releasePin := func() {}
+			if os.Args[2] == "pinned" {
+				hold, err := volumes[index].Inodes().HoldWriteLease(context.Background(), file.Handle().Inode())
+				requireSuccess(err)
+				releasePin = hold.Release
+			}
 			_, err := file.Write([]byte("record"))
+			releasePin()
 			durations[index] = time.Since(start)
 			requireSuccess(err)
 			requireSuccess(file.Close())
@@ -67,7 +78,8 @@ func main() {
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4", "--mounts-per-region", "0") as cluster:
         program = build_go_program(cluster, PROGRAM_SOURCE)
-        duration = float(cluster.run_command(program, cluster.directory / "clients", "append" if is_control else "overwrite", timeout=240).stdout)
+        mode = "append" if is_control else "pinned" if "--pinned" in sys.argv else "overwrite"
+        duration = float(cluster.run_command(program, cluster.directory / "clients", mode, timeout=240).stdout)
         print(f"the longest write took {duration:.1f} s")
         if duration > TIMEOUT:
             raise PromiseBroken(f"each write within {TIMEOUT} s", f"one of {duration:.1f} s")
