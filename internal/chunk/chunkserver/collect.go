@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/process/wait"
@@ -88,6 +89,18 @@ func (server *Server) DeleteChunks(ctx context.Context, messages []*metapb.Chunk
 			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// checkDeleter returns ErrUnavailable unless this node's map gives caller a replica of the shard of each of references.
+// Other nodes may run that shard in a history that a restore has discarded. After a move, the next leader repeats the deletion.
+func (server *Server) checkDeleter(caller volume.NodeID, references []chunk.Reference) error {
+	shards := server.config.ClusterMap.Get().Shards
+	for _, reference := range references {
+		if shard := reference.Inode.Shard(); int(shard) < len(shards) && !clustermap.IsMember(shards[shard], caller) {
+			return fmt.Errorf("%w: node %d may not delete %v, because it has no replica of shard %d", chunk.ErrUnavailable, caller, reference.ID, shard)
 		}
 	}
 	return nil

@@ -324,7 +324,7 @@ func TestRandomFaultsLoseNoAcknowledgedChunk(t *testing.T) {
 				startUploads()
 				time.Sleep(time.Duration(random.IntN(4000)) * time.Millisecond)
 				garbage := live[:len(live)/4]
-				require.NoError(t, cluster.nodes[(index+1)%len(cluster.nodes)].DeleteChunks(t.Context(), garbage))
+				require.NoError(t, cluster.nodes[(index+1)%volume.RegionCount].DeleteChunks(t.Context(), garbage))
 				live = live[len(garbage):]
 				cluster.heal()
 				if node.stop == nil {

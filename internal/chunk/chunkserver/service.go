@@ -7,6 +7,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk/chunkstore"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/storage/disk"
+	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -96,9 +97,12 @@ func (service replicationService) Restore(ctx context.Context, request *chunkpb.
 	})
 }
 
-func (service replicationService) Delete(_ context.Context, request *chunkpb.ReferenceList) (*chunkpb.DeleteReply, error) {
+func (service replicationService) Delete(ctx context.Context, request *chunkpb.ReferenceList) (*chunkpb.DeleteReply, error) {
 	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.DeleteReply, error) {
 		references, err := chunk.ParseReferences(request.References)
+		if err == nil {
+			err = service.server.checkDeleter(transport.PeerIdentity(ctx).Node, references)
+		}
 		if err == nil {
 			err = replica.deleteLocally(references)
 		}
