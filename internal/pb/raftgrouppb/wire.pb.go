@@ -416,8 +416,10 @@ type NodeHeartbeat struct {
 	// What the sender knows of the nodes that it does not reach directly, or whose disks are abandoned.
 	RelayedPositions []*RelayedPosition `protobuf:"bytes,4,rep,name=relayed_positions,json=relayedPositions,proto3" json:"relayed_positions,omitempty"`
 	// Whether the sender's log writes are slow, and the nodes to which its round trips are.
-	IsDiskSlow    bool     `protobuf:"varint,10,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
-	SlowNodes     []uint32 `protobuf:"varint,11,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	IsDiskSlow bool     `protobuf:"varint,10,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
+	SlowNodes  []uint32 `protobuf:"varint,11,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	// The groups that the sender leads.
+	LedGroups     []uint32 `protobuf:"varint,12,rep,packed,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *NodeHeartbeat) GetIsDiskSlow() bool {
 func (x *NodeHeartbeat) GetSlowNodes() []uint32 {
 	if x != nil {
 		return x.SlowNodes
+	}
+	return nil
+}
+
+func (x *NodeHeartbeat) GetLedGroups() []uint32 {
+	if x != nil {
+		return x.LedGroups
 	}
 	return nil
 }
@@ -612,6 +621,8 @@ type DiskValidationResponse struct {
 	StoredGroups []uint32 `protobuf:"varint,10,rep,packed,name=stored_groups,json=storedGroups,proto3" json:"stored_groups,omitempty"`
 	// Those that still have a leader, and so a quorum, some seconds after this boot of the requester first asked.
 	RunningGroups []uint32 `protobuf:"varint,11,rep,packed,name=running_groups,json=runningGroups,proto3" json:"running_groups,omitempty"`
+	// The groups that the responder's trusted peers lead after the same delay. The requester's map may lack those peers.
+	PeerLedGroups []uint32 `protobuf:"varint,12,rep,packed,name=peer_led_groups,json=peerLedGroups,proto3" json:"peer_led_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +730,13 @@ func (x *DiskValidationResponse) GetStoredGroups() []uint32 {
 func (x *DiskValidationResponse) GetRunningGroups() []uint32 {
 	if x != nil {
 		return x.RunningGroups
+	}
+	return nil
+}
+
+func (x *DiskValidationResponse) GetPeerLedGroups() []uint32 {
+	if x != nil {
+		return x.PeerLedGroups
 	}
 	return nil
 }
@@ -1179,7 +1197,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"SyncNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x83\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa2\x02\n" +
 	"\rNodeHeartbeat\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12!\n" +
@@ -1191,13 +1209,15 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isDiskSlow\x12\x1d\n" +
 	"\n" +
-	"slow_nodes\x18\v \x03(\rR\tslowNodes\"_\n" +
+	"slow_nodes\x18\v \x03(\rR\tslowNodes\x12\x1d\n" +
+	"\n" +
+	"led_groups\x18\f \x03(\rR\tledGroups\"_\n" +
 	"\x0fRelayedPosition\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
 	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"6\n" +
 	"\x15DiskValidationRequest\x12\x1d\n" +
 	"\n" +
-	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\xf2\x03\n" +
+	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\x9a\x04\n" +
 	"\x16DiskValidationResponse\x12\x1d\n" +
 	"\n" +
 	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\x12%\n" +
@@ -1213,7 +1233,8 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rstored_groups\x18\n" +
 	" \x03(\rR\fstoredGroups\x12%\n" +
-	"\x0erunning_groups\x18\v \x03(\rR\rrunningGroups\"h\n" +
+	"\x0erunning_groups\x18\v \x03(\rR\rrunningGroups\x12&\n" +
+	"\x0fpeer_led_groups\x18\f \x03(\rR\rpeerLedGroups\"h\n" +
 	"\x11MembershipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12#\n" +

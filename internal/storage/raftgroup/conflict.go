@@ -36,7 +36,7 @@ func (validator *diskValidator) decideConflict(conflicting *peer) conflictVerdic
 	}
 	verdict := conflictUndecided
 	// The third region's nodes may all have joined after this disk's map. A running quorum shows that they agree with the peer.
-	if !disk.isValidated && len(conflicting.answer.RunningGroups) > 0 {
+	if !disk.isValidated && len(conflicting.answer.RunningGroups)+len(conflicting.answer.PeerLedGroups) > 0 {
 		verdict = localDiskStale
 	}
 	for _, third := range validator.peers.getOtherNodes() {

@@ -104,6 +104,7 @@ func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 	for _, other := range validator.peers.getOtherNodes() {
 		if other.isTrusted() {
 			answer.VerifiedNodes = append(answer.VerifiedNodes, uint32(other.id))
+			answer.PeerLedGroups = append(answer.PeerLedGroups, validator.getLedGroups(other, peer)...)
 		} else if other.isConflicting || other.isAbandoned() {
 			answer.ConflictingNodes = append(answer.ConflictingNodes, uint32(other.id))
 		}

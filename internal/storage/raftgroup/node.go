@@ -143,6 +143,7 @@ func (node *Node) runMaintenance() {
 	hub := shared.Environment.GetHub()
 	shared.regionRanking = []volume.Region{hub, (hub + 1) % volume.RegionCount, (hub + 2) % volume.RegionCount}
 	slices.Sort(shared.regionRanking[1:])
+	node.peers.ledGroups = node.listLedGroups()
 	node.peers.maintain()
 	node.validator.recordContacts()
 	node.validator.advance()
@@ -159,6 +160,15 @@ func (node *Node) runMaintenance() {
 		node.onHandedOver = nil
 	}
 	node.publishStatus()
+}
+
+func (node *Node) listLedGroups() (groups []uint32) {
+	for replica := range node.visitReplicas {
+		if replica.leader == replica.id {
+			groups = append(groups, uint32(replica.slot.group))
+		}
+	}
+	return groups
 }
 
 // HandOver moves this node's leaderships to other nodes and stops it from taking new ones.

@@ -47,6 +47,8 @@ type peerTable struct {
 	shared          *sharedState
 	byID            map[volume.NodeID]*peer
 	pendingOutboxes []*outbox
+	// ledGroups holds the groups that this node led in the last maintenance round. Heartbeats share it, so it is immutable.
+	ledGroups []uint32
 }
 
 func newPeerTable(shared *sharedState) *peerTable {
@@ -168,6 +170,7 @@ func (peers *peerTable) maintain() {
 
 func (peers *peerTable) newHeartbeat() *raftgrouppb.NodeHeartbeat {
 	heartbeat := &raftgrouppb.NodeHeartbeat{MapVersion: peers.shared.clusterMap.Version, IsStopping: peers.isNodeStopping(peers.shared.ID)}
+	heartbeat.LedGroups = peers.ledGroups
 	heartbeat.IsDiskSlow = peers.shared.diskLatency.penalty >= suspectPenalty
 	for _, peer := range peers.getOtherNodes() {
 		if peers.isLinkSuspect(peers.shared.ID, peer.id) {

@@ -55,19 +55,43 @@ func (validator *diskValidator) findRebuildSource() (source *peerHistory) {
 }
 
 // canRebuild reports whether history has a quorum without this node, in the control log and in each of this node's groups.
-// It skips a group whose other nodes cannot be asked because this node's map lacks them, unless that leaves none.
-func (validator *diskValidator) canRebuild(history *peerHistory) (hasAnyQuorum bool) {
-	self := validator.shared.ID
+// It skips a group whose other nodes cannot be asked because this node's map lacks them, but only if a member is in another group's quorum.
+func (validator *diskValidator) canRebuild(history *peerHistory) bool {
+	self, hasAnyQuorum, hasSkippedGroup := validator.shared.ID, false, false
 	canAsk := func(node uint32) bool { return volume.NodeID(node) != self && validator.isListed(volume.NodeID(node)) }
 	for _, group := range GetGroupIDs(history.clusterMap) {
 		placement := GetPlacement(history.clusterMap, group)
-		if history.hasQuorum(group) {
+		switch {
+		case history.hasQuorum(group):
 			hasAnyQuorum = true
-		} else if (group == ControlGroup || clustermap.IsAssigned(placement, self)) && slices.ContainsFunc(placement.Nodes, canAsk) {
+		case group != ControlGroup && !clustermap.IsAssigned(placement, self), history.hasPeerLeader(group):
+		case slices.ContainsFunc(placement.Nodes, canAsk):
 			return false
+		default:
+			hasSkippedGroup = true
 		}
 	}
-	return hasAnyQuorum
+	return hasAnyQuorum || !hasSkippedGroup
+}
+
+// getLedGroups returns the groups that leader, a trusted peer, leads with a quorum that excludes requester.
+// An earlier heartbeat may report a quorum with the disk that requester has lost.
+func (validator *diskValidator) getLedGroups(leader, requester *peer) []uint32 {
+	isReachable := validator.peers.isConnected(leader.id) || validator.shared.Environment.IsDirect(leader.id)
+	if leader == requester || !isReachable || leader.heartbeatTime.Sub(requester.requestTime) < quorumLossDelay {
+		return nil
+	}
+	return leader.heartbeat.GetLedGroups()
+}
+
+// hasPeerLeader reports whether a trusted peer of a member leads group.
+func (history *peerHistory) hasPeerLeader(group GroupID) bool {
+	for _, member := range history.members {
+		if slices.Contains(member.answer.PeerLedGroups, uint32(group)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (history *peerHistory) hasQuorum(group GroupID) bool {
