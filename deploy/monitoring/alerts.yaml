@@ -49,6 +49,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Damaged chunks have not been repaired from another region.
+      - alert: KivoChunkMissing
+        expr: kivo_chunk_missing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Chunks of files have no reachable copy. kivo fsck lists them.
       - alert: KivoReplicaDiverged
         # increase() misses a count from before the first scrape.
         expr: increase(kivo_raft_checksum_mismatches_total[1h]) > 0 or (kivo_raft_checksum_mismatches_total > 0 unless kivo_raft_checksum_mismatches_total offset 1h)

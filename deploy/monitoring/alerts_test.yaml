@@ -39,6 +39,14 @@ tests:
         exp_samples: [{labels: '{instance="a"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'kivo_chunk_missing{job="kivo-node",instance="a"}', values: 0x65 1x4}
+      - {series: 'kivo_chunk_missing{job="kivo-node",instance="b"}', values: 1x65 0x4}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoChunkMissing", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'kivo_chunk_damaged{job="kivo-node",instance="a"}', values: 1x70}
       - {series: 'kivo_chunk_damaged{job="kivo-node",instance="b"}', values: 0x65 1x4}
     promql_expr_test:

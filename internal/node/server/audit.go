@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/kivane/kivo/internal/node/fsck"
 	"github.com/kivane/kivo/internal/pb/fsckpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -19,6 +22,9 @@ func (node *Node) startAudit(shards fsck.AuditedShards) {
 		audit.Run(ctx, auditSource{node}, shards, node.Config.Cluster.ShardCount, !node.hadChunkStore)
 		return nil
 	})
+	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kivo_chunk_missing", Help: "Lower bound of the chunks of files that have no reachable copy.",
+	}, func() float64 { return float64(audit.GetLostCount()) })
 	node.AddStatus("files", func(context.Context) *statuspb.Section {
 		lostCount := audit.GetLostCount()
 		section := &statuspb.Section{Summary: "no missing chunk found", Values: map[string]int64{"missing_chunks": int64(lostCount)}}
