@@ -3,18 +3,20 @@
 Trigger: a container (IDs 100000 to 165535) has files of its users 0 and 33 open for writing, and a directory open. Another mount gives them
 to 0:0, which the container does not map, with mode 0700. 5 s later the container calls fchown(descriptor, 1, 0); no fault.
 Expected: EPERM, as on Linux. Actual: they belong to 100001, so the container can read and change them.
---control uses a mount that sees the caller.
+--control uses a mount that sees the caller. With --host-root the container has the IDs 0 to 65535, and the new owner is 70000.
 """
 
 import ctypes
 import os
+import sys
 import time
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
 from extra_mount import ExtraMount
 
-BASE_ID, CLONE_NEWUSER = 100000, 0x10000000
+BASE_ID, UNMAPPED_ID = (0, 70000) if "--host-root" in sys.argv else (100000, 0)
+CLONE_NEWUSER = 0x10000000
 NAMES = ["file", "directory", "user_file"]
 
 
@@ -59,14 +61,14 @@ def check(is_control: bool) -> None:
         os.write(parent_output, b".")
         assert os.read(parent_input, 1)
         for name in NAMES:
-            os.chown(cluster.west / name, 0, 0)
+            os.chown(cluster.west / name, UNMAPPED_ID, UNMAPPED_ID)
             os.chmod(cluster.west / name, 0o700)
         time.sleep(5)
         os.write(parent_output, b".")
         assert os.waitpid(pid, 0)[1] == 0
         owners = {name: (cluster.europe / name).stat().st_uid for name in NAMES}
-        if any(owners.values()):
-            raise PromiseBroken("EPERM and owner 0", f"owners {owners}")
+        if set(owners.values()) != {UNMAPPED_ID}:
+            raise PromiseBroken(f"EPERM and owner {UNMAPPED_ID}", f"owners {owners}")
 
 
 run_script(check)
