@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
@@ -26,6 +27,8 @@ type alias struct {
 	fileType    uint32
 	// barrierSequence is that of the lookup of an invisible caller, until a request shows that it was no rename.
 	barrierSequence uint64
+	// lookupTime is a time during that lookup. The kernel keeps a new node only from a lookup that holds the directory's lock.
+	lookupTime time.Time
 }
 
 // aliasTable holds the aliases that the kernel has not forgotten, and mirrors them in the supervisor's table.

@@ -45,7 +45,7 @@ func (node *nodeNames) findName(name client.Name) int {
 
 // nameHistory records the names under which a rename may hold each node as its source. Time alone removes none.
 // A name is removed by FORGET or by a local mutation. A barrier rules it out for one target, and
-// so does a mutation in the target's directory after its timeout, because a rename holds that lock throughout.
+// so does a mutation in its own or the target's directory after its timeout, because a rename holds both locks throughout.
 //
 // A conflict can cost the target its entry, and so the mounts on it. Barriers therefore last as long as their node.
 type nameHistory struct {
@@ -192,10 +192,18 @@ func (history *nameHistory) listNames(inode client.Inode) (names []client.Name, 
 
 // noteMutation is called by a request that holds the lock of directory.
 func (history *nameHistory) noteMutation(directory client.Inode) {
+	history.noteLockHolder(directory, time.Now())
+}
+
+// noteLockHolder records that at lockTime the lock of directory had a holder other than a rename between its lookups.
+func (history *nameHistory) noteLockHolder(directory client.Inode, lockTime time.Time) {
+	if isAlias(directory) {
+		return
+	}
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	if !isAlias(directory) {
-		history.getNodeLocked(directory).mutationTime = time.Now()
+	if node := history.getNodeLocked(directory); lockTime.After(node.mutationTime) {
+		node.mutationTime = lockTime
 	}
 }
 
@@ -271,15 +279,16 @@ func (history *nameHistory) getSourcesLocked(target client.Name, entry *client.E
 		node.slot.LinkStamp.Store(0)
 	}
 	barrierSequence := history.slots.getBarrier(target, entry.Inode)
-	var mutationTime time.Time
-	if directory, isKnown := history.byInode.Peek(target.Directory); isKnown {
-		mutationTime = directory.mutationTime
+	wasLockedAfter := func(directory client.Inode, expiry time.Time) bool {
+		known, isKnown := history.byInode.Peek(directory)
+		return isKnown && expiry.Before(known.mutationTime)
 	}
 	for _, served := range node.names {
 		// A rename between two links rightly does nothing. Between two parents, the
 		// rename lock keeps the kernel from making source and target one entry of a directory.
 		isHarmless := stamp != 0 && served.changeTime == stamp || entry.IsDirectory() && served.name.Directory != target.Directory
-		if served.name != target && served.replySequence > barrierSequence && !served.expiry.Before(mutationTime) && !isHarmless {
+		isExcluded := wasLockedAfter(target.Directory, served.expiry) || wasLockedAfter(served.name.Directory, served.expiry)
+		if served.name != target && served.replySequence > barrierSequence && !isExcluded && !isHarmless {
 			sources = append(sources, served.name)
 		}
 	}

@@ -126,3 +126,16 @@ func TestBarrierCoversNoReplyWithOtherLinks(t *testing.T) {
 	history.addName(testName, older, 0)
 	assert.True(t, hasConflict(history, target, newer))
 }
+
+func TestHolderOfTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
+	history := newNameHistory(newHistoryTable(t), func(client.Inode) bool { return true })
+	entry := &client.Entry{Attributes: client.Attributes{Inode: testInode, LinkCount: 1}}
+	target := client.Name{Directory: testName.Directory + 100, Name: "target"}
+	history.addName(testName, entry, 0)
+	history.noteLockHolder(testName.Directory, time.Now().Add(-time.Minute))
+	sources, _ := history.getSources(target, entry)
+	assert.Equal(t, []client.Name{testName}, sources)
+	history.noteLockHolder(testName.Directory, time.Now().Add(time.Millisecond))
+	sources, _ = history.getSources(target, entry)
+	assert.Empty(t, sources)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -43,7 +44,8 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 
 	added.barrierSequence = sequence
 	switch {
-	case handler.excludesRenames(name.Directory) || handler.isRevalidation(name):
+	// isRevalidation can wait, and meanwhile the sources' directories can get other holders.
+	case handler.excludesRenames(name.Directory) || handler.excludesSources(name, entry) || handler.isRevalidation(name) || handler.excludesSources(name, entry):
 		handler.names.addBarrier(name, inode, added.barrierSequence)
 		return inode, nil
 	case added.fileType == syscall.S_IFSOCK && handler.getResolvedInode(name) == 0:
@@ -52,7 +54,16 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 		handler.cache.names.noteSpentRetry(threadID)
 		return 0, syscall.ESTALE
 	}
+	added.lookupTime = time.Now()
 	return handler.aliases.addAlias(added)
+}
+
+// excludesSources reports whether the locks of other directories show that no rename to target holds the inode of entry as its source.
+func (fileSystem *fileSystem) excludesSources(target client.Name, entry *client.Entry) bool {
+	sources, hasUnknown := fileSystem.names.getSources(target, entry)
+	return !hasUnknown && !slices.ContainsFunc(sources, func(source client.Name) bool {
+		return source.Directory == target.Directory || !fileSystem.excludesRenames(source.Directory)
+	})
 }
 
 // areLinks reports whether all names held the inode of entry at the time of its lookup. A rename between two links rightly does nothing.
@@ -101,6 +112,7 @@ func (handler *handler) redirectAlias(header *fuse.InHeader) error {
 	used := handler.aliases.takeBarrier(identity)
 	if used.barrierSequence != 0 {
 		handler.names.addBarrier(used.name, used.inode, used.barrierSequence)
+		handler.names.noteLockHolder(used.name.Directory, used.lookupTime)
 	}
 	var isRefused bool
 	switch used.fileType {
