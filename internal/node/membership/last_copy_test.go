@@ -12,6 +12,7 @@ import (
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/pb/membershippb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 func TestOnlyVerifiedGroupsLeaveTwoLostNodes(t *testing.T) {
@@ -30,23 +31,38 @@ func TestOnlyVerifiedGroupsLeaveTwoLostNodes(t *testing.T) {
 func TestLastCopyIsVerifiedOnlyByAnUninterruptedCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		results := make(chan error)
-		verifier := &lastCopyVerifier{logger: slog.New(slog.DiscardHandler), findIncompleteGroups: func(context.Context, []uint32) (map[uint32]bool, error) {
+		verifier := &lastCopyVerifier{logger: slog.New(slog.DiscardHandler), findIncompleteGroups: func(context.Context, map[uint32]volume.RegionSet) (map[uint32]bool, error) {
 			return map[uint32]bool{0: true}, <-results
 		}}
 		finishCheck := func(err error) {
 			results <- err
 			verifier.checks.Wait()
 		}
-		candidates := map[uint32]uint64{0: 1, 1: 1, 2: 1, 3: 1}
+		candidates := map[uint32]survivorSet{0: {1, 1}, 1: {1, 1}, 2: {1, 1}, 3: {1, 1}}
 		require.Empty(t, verifier.verifyGroups(t.Context(), candidates))
 		finishCheck(errors.New("a shard has no quorum"))
 		require.Empty(t, verifier.verifyGroups(t.Context(), candidates))
 
 		time.Sleep(minCheckPause)
 		require.Empty(t, verifier.verifyGroups(t.Context(), candidates))
-		require.Empty(t, verifier.verifyGroups(t.Context(), map[uint32]uint64{0: 1, 2: 1, 3: 1}))
+		require.Empty(t, verifier.verifyGroups(t.Context(), map[uint32]survivorSet{0: {1, 1}, 2: {1, 1}, 3: {1, 1}}))
 		finishCheck(nil)
 		require.Equal(t, []uint32{2, 3}, verifier.verifyGroups(t.Context(), candidates))
-		require.Equal(t, []uint32{3}, verifier.verifyGroups(t.Context(), map[uint32]uint64{2: 2, 3: 1}))
+		require.Equal(t, []uint32{3}, verifier.verifyGroups(t.Context(), map[uint32]survivorSet{2: {2, 1}, 3: {1, 1}}))
 	})
+}
+
+func TestGroupLeavesLostNodeBesideRefillingOneOnlyIfVerified(t *testing.T) {
+	simulation := newSimulation(t, 2)
+	simulation.downNodes, simulation.verifiedGroups = []uint32{2}, []uint32{0}
+	simulation.adjustReport = func(node uint32, report *membershippb.NodeReport) {
+		if node == 1 {
+			report.RefillingPlacementGroupCount = 1
+		}
+	}
+	simulation.run(2 * DefaultOutTimeout)
+	require.Equal(t, 127, clustermap.CountMemberships(simulation.clusterMap.PlacementGroups, 2))
+	candidates := listLastCopies(simulation.clusterMap, simulation.observations)
+	require.Len(t, candidates, 127)
+	require.Equal(t, volume.AllRegions.Without(1), candidates[2].regions)
 }

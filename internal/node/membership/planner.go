@@ -54,7 +54,7 @@ type planner struct {
 	observations  map[uint32]observation
 	// assignedCounts holds each node's number of placement groups in current.
 	assignedCounts map[uint32]uint32
-	// verifiedGroups lists the placement groups with two lost nodes whose last copy is complete.
+	// verifiedGroups lists the placement groups whose nodes that are not lost have every chunk between them.
 	verifiedGroups []uint32
 }
 
@@ -292,10 +292,14 @@ func (plan *planner) isFull(node uint32) bool {
 	return report.GetLiveBytes() > 0 && report.FreeBytes == 0
 }
 
-func (plan *planner) isRefilled(node uint32) bool {
+// hasAcknowledgedChunks reports whether node has every chunk of its groups that its region has acknowledged.
+func (plan *planner) hasAcknowledgedChunks(node uint32) bool {
 	report := plan.getCurrentReport(node)
-	return report != nil && report.AssignedPlacementGroupCount == plan.assignedCounts[node] &&
-		report.RefillingPlacementGroupCount+report.LaggingPlacementGroupCount == 0
+	return report != nil && report.AssignedPlacementGroupCount == plan.assignedCounts[node] && report.RefillingPlacementGroupCount == 0
+}
+
+func (plan *planner) isRefilled(node uint32) bool {
+	return plan.hasAcknowledgedChunks(node) && plan.getCurrentReport(node).LaggingPlacementGroupCount == 0
 }
 
 // movePlacementGroups reassigns placement groups at once; their new nodes then refill from the other regions.
@@ -315,9 +319,9 @@ func (plan *planner) movePlacementGroups(region volume.Region) (isChanged bool) 
 		if target == 0 || slices.Contains(placement.SinceVersions, plan.next.Version) {
 			continue
 		}
-		// A refill needs both other regions. Two lost nodes may have the only copies of a chunk, so neither is replaced until the third is verified.
+		// A refill needs both other regions. If one is lost or refilling, the source may have the only copy of a chunk, so it stays until the survivors are verified.
 		canMove := slices.Contains(plan.verifiedGroups, uint32(index)) ||
-			!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return node != source && !plan.isReachable(node) })
+			!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return node != source && !plan.hasAcknowledgedChunks(node) })
 		// While the source lives, nothing is urgent, so the move waits until every copy is complete. That of a full node cannot
 		// become so, and two full nodes must not wait for each other. The source keeps its copy until all three have applied it.
 		if !plan.isLost(source) {

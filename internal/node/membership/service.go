@@ -41,7 +41,7 @@ type Config struct {
 	// GetReport describes this node.
 	GetReport func() *membershippb.NodeReport
 	// FindIncompleteGroups is fsck.FindIncompleteGroups for the whole volume.
-	FindIncompleteGroups func(ctx context.Context, groups []uint32) (isIncomplete map[uint32]bool, _ error)
+	FindIncompleteGroups func(ctx context.Context, groups map[uint32]volume.RegionSet) (isIncomplete map[uint32]bool, _ error)
 	// CompareReplicas is rafthost.Host.CompareReplicas.
 	CompareReplicas  func(context.Context, raftgroup.GroupID) (raftgroup.Comparison, error)
 	Bootstrapper     Bootstrapper

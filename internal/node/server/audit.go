@@ -38,7 +38,7 @@ func (node *Node) startAudit(shards fsck.AuditedShards) {
 }
 
 // findIncompleteGroups reads the replicas in this node's region.
-func (node *Node) findIncompleteGroups(ctx context.Context, groups []uint32) (map[uint32]bool, error) {
+func (node *Node) findIncompleteGroups(ctx context.Context, groups map[uint32]volume.RegionSet) (map[uint32]bool, error) {
 	var replicas []fsckpb.InspectionClient
 	for _, shard := range node.ClusterMap.Get().Shards {
 		replicas = append(replicas, fsckpb.NewInspectionClient(node.Pool.Get(volume.NodeID(shard.Nodes[node.Region]), transport.ClassMetadata)))
