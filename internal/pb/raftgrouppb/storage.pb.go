@@ -280,8 +280,10 @@ type WitnessRecord struct {
 	ContactPosition *DiskPosition `protobuf:"bytes,2,opt,name=contact_position,json=contactPosition,proto3" json:"contact_position,omitempty"`
 	// The generation of the peer's disk then.
 	ContactGeneration uint64 `protobuf:"varint,3,opt,name=contact_generation,json=contactGeneration,proto3" json:"contact_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The peer is not known to belong to the history that this disk has joined.
+	IsForeign     bool `protobuf:"varint,4,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessRecord) Reset() {
@@ -333,6 +335,13 @@ func (x *WitnessRecord) GetContactGeneration() uint64 {
 		return x.ContactGeneration
 	}
 	return 0
+}
+
+func (x *WitnessRecord) GetIsForeign() bool {
+	if x != nil {
+		return x.IsForeign
+	}
+	return false
 }
 
 // ReplicaRecord is the durable Raft state of one replica, apart from its entries.
@@ -664,11 +673,13 @@ const file_internal_pb_raftgrouppb_storage_proto_rawDesc = "" +
 	"\n" +
 	"sync_count\x18\x03 \x01(\x04R\tsyncCount\"M\n" +
 	"\x0fRecentPositions\x12:\n" +
-	"\tpositions\x18\x01 \x03(\v2\x1c.kivo.raftgroup.DiskPositionR\tpositions\"\xd0\x01\n" +
+	"\tpositions\x18\x01 \x03(\v2\x1c.kivo.raftgroup.DiskPositionR\tpositions\"\xef\x01\n" +
 	"\rWitnessRecord\x12G\n" +
 	"\x10relayed_position\x18\x01 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0frelayedPosition\x12G\n" +
 	"\x10contact_position\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0fcontactPosition\x12-\n" +
-	"\x12contact_generation\x18\x03 \x01(\x04R\x11contactGeneration\"\xdf\x01\n" +
+	"\x12contact_generation\x18\x03 \x01(\x04R\x11contactGeneration\x12\x1d\n" +
+	"\n" +
+	"is_foreign\x18\x04 \x01(\bR\tisForeign\"\xdf\x01\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x19\n" +
 	"\bis_stale\x18\x02 \x01(\bR\aisStale\x12\x12\n" +

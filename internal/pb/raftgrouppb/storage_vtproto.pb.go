@@ -116,6 +116,7 @@ func (m *WitnessRecord) CloneVT() *WitnessRecord {
 	r.RelayedPosition = m.RelayedPosition.CloneVT()
 	r.ContactPosition = m.ContactPosition.CloneVT()
 	r.ContactGeneration = m.ContactGeneration
+	r.IsForeign = m.IsForeign
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -469,6 +470,16 @@ func (m *WitnessRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsForeign {
+		i--
+		if m.IsForeign {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ContactGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContactGeneration))
@@ -855,6 +866,9 @@ func (m *WitnessRecord) SizeVT() (n int) {
 	}
 	if m.ContactGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContactGeneration))
+	}
+	if m.IsForeign {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1555,6 +1569,26 @@ func (m *WitnessRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForeign", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForeign = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

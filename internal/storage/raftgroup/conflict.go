@@ -129,7 +129,7 @@ func (validator *diskValidator) resetPeers(isAbandoned bool) func(LogBatch) {
 	others := validator.peers.getOtherNodes()
 	records := make([]*raftgrouppb.WitnessRecord, len(others))
 	for index, peer := range others {
-		witness := &raftgrouppb.WitnessRecord{}
+		witness := &raftgrouppb.WitnessRecord{IsForeign: peer.witness.IsForeign}
 		if !isAbandoned {
 			witness.RelayedPosition = peer.getHighestPosition()
 		}

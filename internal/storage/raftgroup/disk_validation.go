@@ -70,8 +70,6 @@ type peerDiskValidation struct {
 	// requestTime is when the peer's boot with requestNonce first asked for an answer.
 	requestNonce uint64
 	requestTime  time.Time
-	// isForeign is set while the peer is not known to belong to the history that this disk has joined.
-	isForeign bool
 }
 
 // admitEnvelope handles the fields of envelope that concern disks, and reports whether the others may be used.
@@ -136,7 +134,7 @@ func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrou
 	if answer == nil || answer.BootNonce != validator.shared.disk.getBootNonce() || validator.isWritingDisk || sender.isAbandoned() {
 		return
 	}
-	if sender.isVerified && !answer.IsInitialized || sender.isForeign && !validator.admitForeignPeer(sender) {
+	if sender.isVerified && !answer.IsInitialized || sender.witness.IsForeign && !validator.admitForeignPeer(sender) {
 		return
 	}
 	if answer.InitialMapDigest != validator.shared.disk.record.InitialMapDigest {

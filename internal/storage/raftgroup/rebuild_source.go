@@ -117,9 +117,10 @@ func (validator *diskValidator) adoptMap(clusterMap *clusterpb.ClusterMap) bool 
 
 // excludeOtherHistories follows startGeneration. A new generation conflicts with no peer, and must not therefore confirm each.
 func (validator *diskValidator) excludeOtherHistories(source *peerHistory) {
-	for id, peer := range validator.peers.byID {
-		if source.members[id] == nil {
-			peer.isForeign, peer.isVerified, peer.isConflicting = true, false, false
+	for _, id := range slices.Sorted(maps.Keys(validator.peers.byID)) {
+		if peer := validator.peers.byID[id]; source.members[id] == nil {
+			peer.witness.IsForeign, peer.isVerified, peer.isConflicting = true, false, false
+			validator.storeWitnessRecord(peer)
 		}
 	}
 }
@@ -128,7 +129,8 @@ func (validator *diskValidator) excludeOtherHistories(source *peerHistory) {
 func (validator *diskValidator) admitForeignPeer(foreign *peer) bool {
 	trusted := slices.DeleteFunc(validator.peers.getOtherNodes(), func(other *peer) bool { return !other.isTrusted() })
 	if slices.ContainsFunc(trusted, func(other *peer) bool { return other.hasVerified(foreign) }) {
-		foreign.isForeign = false
+		foreign.witness.IsForeign = false
+		validator.storeWitnessRecord(foreign)
 		return true
 	}
 	conflictingRegions := make(map[uint32]bool)
