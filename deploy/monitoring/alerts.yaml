@@ -8,6 +8,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node is down. Its shards and chunks have two copies until it returns or is replaced.
+      - alert: KivoNodeRestarting
+        expr: changes(process_start_time_seconds{job="kivo-node"}[10m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: A node has restarted at least three times within 10 minutes. Check its log.
       - alert: KivoDiskFailed
         expr: kivo_disk_failed > 0
         for: 1m

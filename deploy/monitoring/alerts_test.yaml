@@ -3,6 +3,14 @@ rule_files: [alerts.yaml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'process_start_time_seconds{job="kivo-node",instance="a"}', values: 1x63 2 stale 3 stale 4 4 stale}
+      - {series: 'process_start_time_seconds{job="kivo-node",instance="b"}', values: 1x63 2 stale 3x4}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoNodeRestarting", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'up{job="kivo-node",instance="a"}', values: 0x70}
       - {series: 'up{job="kivo-node",instance="b"}', values: 1x70}
     promql_expr_test:
