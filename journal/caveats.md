@@ -76,7 +76,7 @@ Caveats that both pages state are above.
 | A hidden caller's `ftruncate` fails with `EIO` | An attempt narrowed it | [ftruncate](bug-ftruncate-without-effect.md) |
 | A hidden caller's failed asynchronous write truncates | Attempt | [asynchronous write](bug-failed-async-write.md) |
 | A hidden caller's stalled append is split before Linux 6.6 | Proof that its end is unknown | [split append](bug-split-append.md) |
-| A store beside a write is lost after a stall, before Linux 6.6 | **Neither.** Asking `mincore` was not tried. | [pages](kernel-page-limits.md), [mappings](mapped-pages.md) |
+| A store beside a write is lost after a stall, before Linux 6.6 | An attempt narrowed it | [cached write](bug-store-after-cached-write.md) |
 | Old permissions without `CAP_DAC_READ_SEARCH` | An attempt narrowed it | [reload](bug-reload-without-file-handles.md) |
 | `ESTALE` for a removed inode that nothing has open | Attempt for directories. **Neither** for reopening a file. | [path descriptor](bug-path-descriptor-collected.md) |
 
