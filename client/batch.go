@@ -17,9 +17,6 @@ import (
 // maxBatchSize is the encoded size at which a batch is closed. One more item always fits in the operation.
 const maxBatchSize = volume.MaxOperationSize / 4
 
-// batchNameFormat yields, from an inode number, a name that exists only within one log entry.
-const batchNameFormat = ".kivo-batch-%x"
-
 // The delay before a blocked operation of a batch is repeated doubles between these bounds.
 const (
 	minBlockedBackoff = 4 * time.Millisecond
@@ -114,27 +111,19 @@ func (inodes *InodeClient) executeUnderPath(ctx context.Context, inode volume.In
 	if err := inodes.writes.SyncInode(ctx, inode); err != nil {
 		return err
 	}
-	return inodes.executeWhenUnblocked(ctx, inode, []*metapb.NamespaceOperation{operation})
-}
-
-// executeWhenUnblocked repeats executeBatch while the first of operations is blocked. The others must have no effect without it.
-func (inodes *InodeClient) executeWhenUnblocked(ctx context.Context, inode volume.InodeID, operations []*metapb.NamespaceOperation, changedKeys ...volume.Key) error {
 	backoff := wait.Backoff{Min: minBlockedBackoff, Max: maxBlockedBackoff}
 	for {
 		session, err := inodes.getWritableSession()
 		if err != nil {
 			return err
 		}
-		results, err := inodes.executeBatch(ctx, session, inode, operations, changedKeys...)
+		results, err := inodes.executeBatch(ctx, session, inode, []*metapb.NamespaceOperation{operation})
 		if err != nil {
 			return err
 		}
 		// A batch does not wait for an intent or an upload on the inode.
 		if syscall.Errno(results[0].GetErrno()) != syscall.EAGAIN {
-			for _, result := range results {
-				err = cmp.Or(err, result.GetError())
-			}
-			return err
+			return results[0].GetError()
 		}
 		if wait.Sleep(ctx, backoff.Next()) != nil {
 			return ctx.Err()

@@ -145,7 +145,7 @@ func (writer *batchWriter) waitForUpload(ctx context.Context, creation *fileCrea
 // addReplacement makes write create its file under a temporary name, which a rename or else the cleanup removes in the same log entry.
 func (writer *batchWriter) addReplacement(caller *metapb.Caller, write *metapb.Write, creation *fileCreation) {
 	target := &metapb.EntryStep{Name: write.Create.Name, Inode: write.Inode, Type: syscall.S_IFREG, ReplacesAnyLocalFile: true}
-	write.Create.Name = fmt.Appendf(nil, batchNameFormat, write.Inode)
+	write.Create.Name = fmt.Appendf(nil, ".kivo-batch-%x", write.Inode)
 	newRemoval := func() *metapb.EntryStep {
 		return &metapb.EntryStep{Name: write.Create.Name, ExpectedInode: write.Inode}
 	}

@@ -28,13 +28,12 @@ func (client *Client) RemoveAll(ctx context.Context, name string) error {
 		if !entry.IsDirectory() {
 			return client.inodes.Unlink(ctx, found.directory, found.name)
 		}
-		return client.removeTree(ctx, entry.Inode, 0, nil, found.directory, DirectoryEntry{found.name, entry.Inode, syscall.S_IFDIR})
+		return client.removeTree(ctx, nil, found.directory, DirectoryEntry{found.name, entry.Inode, syscall.S_IFDIR})
 	}))
 }
 
 // removeTree removes the directory root, which is an entry of parent. parentPath leads to parent.
-// root is depth levels below top, where the removal started.
-func (client *Client) removeTree(ctx context.Context, top Inode, depth int, parentPath *txn.Path, parent Inode, root DirectoryEntry) error {
+func (client *Client) removeTree(ctx context.Context, parentPath *txn.Path, parent Inode, root DirectoryEntry) error {
 	path := parentPath.Extend(txn.Name{Directory: volume.InodeID(parent), Name: root.Name}, volume.InodeID(root.Inode))
 	var files []DirectoryEntry
 	unlinkFiles := func() (err error) {
@@ -44,16 +43,9 @@ func (client *Client) removeTree(ctx context.Context, top Inode, depth int, pare
 		files = nil
 		return err
 	}
-	err := client.inodes.OpenDirectory(root.Inode).visitAll(ctx, func(child DirectoryEntry) (err error) {
+	err := client.inodes.OpenDirectory(root.Inode).visitAll(ctx, func(child DirectoryEntry) error {
 		if child.Type == syscall.S_IFDIR {
-			removeStaging := func(staging DirectoryEntry) bool {
-				err = client.removeTree(ctx, top, 1, path.TrimTo(volume.InodeID(top)), top, staging)
-				return err == nil
-			}
-			if depth >= txn.MaxRemovalDepth && client.inodes.RemoveRelocated(txn.WithPath(ctx, path), top, root.Inode, child.Name, removeStaging) {
-				return err
-			}
-			return client.removeTree(ctx, top, depth+1, path, root.Inode, child)
+			return client.removeTree(ctx, path, root.Inode, child)
 		}
 		if files = append(files, child); len(files) < removalPageSize {
 			return nil

@@ -1,17 +1,19 @@
-# A killed copy left a partial file
+# A killed copy leaves a partial file (open)
 
 - **Found by** a comparison of the documents: one promised that `cp` and `sync` leave no partial file, and another excepted SIGKILL.
 - **Symptom.** `.kivo-partial-*` stayed, with its space, until a run copied the same name again.
 - **Cause.** A large file was written under a temporary name, which only the command itself removed.
-- **Fix.** A regular file has no name until it is complete. In the volume, one log entry creates and unlinks it, and marks it as one that may gain a link.
+- **Failed attempt** (358a82d, undone). A regular file has no name until it is complete. In the volume, one log entry creates and unlinks it, and marks it as one that may gain a link.
   It is collected like any unlinked file once no session has it open. Its link replaces the old file atomically. A local destination uses `O_TMPFILE`.
-- **Tests.** `connectors/killed_copy_leaves_partial_file`, `TestAnonymousFileIsCollectedUnlessItIsOpenOrLinked`.
-- **Cost.** A rule of cluster version 3. A sync of 12 files of 2 MiB from europe, one at a time, took 7.9 to 8.4 s instead of 5.6 to 6.3 s (three runs each, not alternating, on an
+  An independent test found two bugs in it, both worse than a leftover file. A replaced local program gave `ETXTBSY` until the command closed it.
+  On a full volume, a copy in progress counted as garbage, so saves waited a minute for its collection.
+- **Tests.** `connectors/killed_copy_leaves_partial_file`, expected to fail. `connectors/replaced_local_executable_is_busy` fails with the attempt.
+- **Cost of the attempt.** A rule of cluster version 3. A sync of 12 files of 2 MiB from europe, one at a time, took 7.9 to 8.4 s instead of 5.6 to 6.3 s (three runs each, not alternating, on an
   overloaded machine). The inferred cause is that a file without a parent is in no region's subtree.
 - **On a nearly full volume** a copy that does not fit fails, keeps the old file and leaves no name. A smaller one then failed too, for 50 to 80 s, presumably until the sweep
   took the uncommitted chunks. Version 2 also refused it at 25 s, and was not watched for longer.
 
-## Open: destinations without `O_TMPFILE`
+## Destinations without `O_TMPFILE`
 
 A process that writes by system calls to such a file system needs a name for its file, and runs no code after SIGKILL. So no fix exists in the command.
 A Kivo mount is one of them, whenever the command cannot bypass it. `O_TMPFILE` in the mount would fix that case, and was not attempted.

@@ -1,7 +1,7 @@
 """`kivo rm -r` cannot remove a tree that is more than 4,096 directories deep, although mkdir can create it.
 
 Trigger: a recursive program has nested 4,200 directories. Expected: exit status 0, as on 4f320e9.
-The shards refuse a removal that carries so long a path with ELOOP. --control nests 200 directories.
+Actual: each removal carries its whole path, which the shards refuse with ELOOP. --control nests 200 directories.
 """
 
 import os

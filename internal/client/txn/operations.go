@@ -98,27 +98,6 @@ func (c *Coordinator) Link(ctx context.Context, inode volume.InodeID, fileType u
 	return c.addEntry(ctx, name, fact{inode: inode, fileType: fileType & syscall.S_IFMT}, nil, 0)
 }
 
-// LinkReplacing is Link for a regular file, which takes name from any other non-directory.
-func (c *Coordinator) LinkReplacing(ctx context.Context, inode volume.InodeID, name Name) error {
-	if err := checkNames(name); err != nil {
-		return err
-	}
-	_, err := c.run(ctx, func(v *view) (plan, error) {
-		target := v.getCachedEntry(name)
-		switch {
-		case target.isDirectory():
-			return planResult(syscall.EISDIR, target), nil
-		case target.inode == inode:
-			return planResult(0, target), nil
-		}
-		step := target.replaceBy(fact{inode: inode, fileType: syscall.S_IFREG})
-		// The shard of a file checks that it may replace another, and so must know whether it does.
-		step.ReplacesAnyLocalFile = target.isLocalFileOrAbsent() && inode.Shard() == name.Directory.Shard()
-		return plan{transaction: &metapb.Transaction{Entries: []*metapb.EntryStep{step}}}, nil
-	})
-	return err
-}
-
 func (c *Coordinator) addEntry(ctx context.Context, name Name, added fact, template *metapb.Attributes, siblingLimit int) (*metapb.Attributes, error) {
 	inodes, err := c.run(ctx, func(v *view) (plan, error) {
 		target := v.getCachedEntry(name)

@@ -13,9 +13,6 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// MaxRemovalDepth is the depth, below the top of a tree that is being removed, of a directory whose subdirectories are moved up first.
-const MaxRemovalDepth = 64
-
 // Path is an immutable sequence of directory entries by which a walk has reached an inode. nil is the empty path.
 type Path struct {
 	parent *Path
@@ -25,14 +22,6 @@ type Path struct {
 // Extend returns path followed by name, which holds inode.
 func (path *Path) Extend(name Name, inode volume.InodeID) *Path {
 	return &Path{path, &metapb.PathCheck{Directory: uint64(name.Directory), Name: []byte(name.Name), Inode: uint64(inode)}}
-}
-
-// TrimTo returns the prefix of path that leads to directory, which is empty if path starts there.
-func (path *Path) TrimTo(directory volume.InodeID) *Path {
-	for path != nil && path.check.Inode != uint64(directory) {
-		path = path.parent
-	}
-	return path
 }
 
 func (path *Path) listChecks() (checks []*metapb.PathCheck) {

@@ -1941,8 +1941,6 @@ type Transaction struct {
 	PathChecks []*PathCheck `protobuf:"bytes,7,rep,name=path_checks,json=pathChecks,proto3" json:"path_checks,omitempty"`
 	// Set in place of entries in the guard of a Batch. Its shard is that of the batch.
 	GuardedInode uint64 `protobuf:"fixed64,8,opt,name=guarded_inode,json=guardedInode,proto3" json:"guarded_inode,omitempty"`
-	// A regular file that loses its last link can gain one again, until it is collected.
-	AllowsRelink bool `protobuf:"varint,9,opt,name=allows_relink,json=allowsRelink,proto3" json:"allows_relink,omitempty"`
 	// The client sends each prepare after the results of all lower shards, so a prepare may wait for any other operation.
 	IsOrdered bool `protobuf:"varint,30,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
 	// The transaction changes nothing. It reserves the names of its entries, which are in one shard, as an intent,
@@ -2038,13 +2036,6 @@ func (x *Transaction) GetGuardedInode() uint64 {
 		return x.GuardedInode
 	}
 	return 0
-}
-
-func (x *Transaction) GetAllowsRelink() bool {
-	if x != nil {
-		return x.AllowsRelink
-	}
-	return false
 }
 
 func (x *Transaction) GetIsOrdered() bool {
@@ -3550,11 +3541,9 @@ type InodeRecord struct {
 	// A directory with another entry for the inode than that in attributes.parent, or 0. It becomes the parent when that entry is removed.
 	NextParent uint64 `protobuf:"fixed64,21,opt,name=next_parent,json=nextParent,proto3" json:"next_parent,omitempty"`
 	// The file cannot replace another while it has the entry of another session.
-	Writers []*Writer `protobuf:"bytes,22,rep,name=writers,proto3" json:"writers,omitempty"`
-	// If not 0, the file has no link but may gain one, which removes its item of QUEUE_ORPHANS with this index.
-	RelinkableOrphanIndex uint64 `protobuf:"varint,26,opt,name=relinkable_orphan_index,json=relinkableOrphanIndex,proto3" json:"relinkable_orphan_index,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	Writers       []*Writer `protobuf:"bytes,22,rep,name=writers,proto3" json:"writers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InodeRecord) Reset() {
@@ -3711,13 +3700,6 @@ func (x *InodeRecord) GetWriters() []*Writer {
 		return x.Writers
 	}
 	return nil
-}
-
-func (x *InodeRecord) GetRelinkableOrphanIndex() uint64 {
-	if x != nil {
-		return x.RelinkableOrphanIndex
-	}
-	return 0
 }
 
 type PendingWrite struct {
@@ -4533,7 +4515,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x04 \x01(\bR\tisRemoval\x12)\n" +
-	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\x91\x04\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\xec\x03\n" +
 	"\vTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.kivo.meta.EntryStepR\aentries\x122\n" +
@@ -4543,8 +4525,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\rsibling_limit\x18\x06 \x01(\rR\fsiblingLimit\x125\n" +
 	"\vpath_checks\x18\a \x03(\v2\x14.kivo.meta.PathCheckR\n" +
 	"pathChecks\x12#\n" +
-	"\rguarded_inode\x18\b \x01(\x06R\fguardedInode\x12#\n" +
-	"\rallows_relink\x18\t \x01(\bR\fallowsRelink\x12\x1d\n" +
+	"\rguarded_inode\x18\b \x01(\x06R\fguardedInode\x12\x1d\n" +
 	"\n" +
 	"is_ordered\x18\x1e \x01(\bR\tisOrdered\x12%\n" +
 	"\x0eis_reservation\x18\x1f \x01(\bR\risReservation\x12 \n" +
@@ -4661,7 +4642,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xb9\x06\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\x81\x06\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -4689,8 +4670,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\ffirst_parent\x18\x0e \x01(\x06R\vfirstParent\x12\x1f\n" +
 	"\vnext_parent\x18\x15 \x01(\x06R\n" +
 	"nextParent\x12+\n" +
-	"\awriters\x18\x16 \x03(\v2\x11.kivo.meta.WriterR\awriters\x126\n" +
-	"\x17relinkable_orphan_index\x18\x1a \x01(\x04R\x15relinkableOrphanIndex\"v\n" +
+	"\awriters\x18\x16 \x03(\v2\x11.kivo.meta.WriterR\awriters\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +

@@ -584,7 +584,6 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Caller = m.Caller.CloneVT()
 	r.SiblingLimit = m.SiblingLimit
 	r.GuardedInode = m.GuardedInode
-	r.AllowsRelink = m.AllowsRelink
 	r.IsOrdered = m.IsOrdered
 	r.IsReservation = m.IsReservation
 	r.Reservation = m.Reservation
@@ -1175,7 +1174,6 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.DeadSize = m.DeadSize
 	r.FirstParent = m.FirstParent
 	r.NextParent = m.NextParent
-	r.RelinkableOrphanIndex = m.RelinkableOrphanIndex
 	if rhs := m.Layers; rhs != nil {
 		tmpContainer := make([]*LayerRange, len(rhs))
 		for k, v := range rhs {
@@ -3066,16 +3064,6 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.AllowsRelink {
-		i--
-		if m.AllowsRelink {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.GuardedInode != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GuardedInode))
@@ -4559,13 +4547,6 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RelinkableOrphanIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelinkableOrphanIndex))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xd0
-	}
 	if len(m.Writers) > 0 {
 		for iNdEx := len(m.Writers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Writers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6031,9 +6012,6 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.GuardedInode != 0 {
 		n += 9
 	}
-	if m.AllowsRelink {
-		n += 2
-	}
 	if m.IsOrdered {
 		n += 3
 	}
@@ -6646,9 +6624,6 @@ func (m *InodeRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.RelinkableOrphanIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelinkableOrphanIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11029,26 +11004,6 @@ func (m *Transaction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.GuardedInode = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowsRelink", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowsRelink = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsOrdered", wireType)
@@ -14961,25 +14916,6 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 26:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelinkableOrphanIndex", wireType)
-			}
-			m.RelinkableOrphanIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RelinkableOrphanIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

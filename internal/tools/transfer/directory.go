@@ -16,9 +16,6 @@ type target struct {
 	directory
 	// copied is the source directory whose entries it gets. It is nil for the parent of the operands.
 	copied *item
-	// removalRoot is set if the directory is being removed. It is the top of that tree, removalDepth levels above.
-	removalRoot  directory
-	removalDepth int
 	// isChanged is set before any change of its entries, which changes its time.
 	isChanged atomic.Bool
 	// changes has the goroutines that may change its entries, and subtrees those that fill its subdirectories.

@@ -77,11 +77,11 @@ func (t *transfer) copyAlone(ctx context.Context, current item) {
 	for attempt := 1; ; attempt++ {
 		// A symbolic link or special file has its content from the start.
 		isDirect := current.existing == nil && current.source.getType() != syscall.S_IFREG
-		err = t.publishInode(ctx, current, isDirect, func(name string) (writer fileWriter, err error) {
-			if writer, copied, err = t.createCopy(ctx, current, name, attempt == maxAttemptCount); err == nil {
+		err = t.publishInode(ctx, current, isDirect, func(name string) (err error) {
+			if copied, err = t.createCopy(ctx, current, name, attempt == maxAttemptCount); err == nil {
 				err = t.copyAttributes(ctx, current.source, copied)
 			}
-			return writer, err
+			return err
 		})
 		if t.command == commandImport || attempt == maxAttemptCount || !errors.Is(err, errUnstable) && !isAbsent(err) {
 			break
@@ -109,28 +109,27 @@ func (t *transfer) copyAlone(ctx context.Context, current item) {
 }
 
 // createCopy creates the copy under name, without its final attributes. If acceptsGrowth, the source may be appended to meanwhile.
-// The caller closes the writer of a regular file, which is returned with an error too.
-func (t *transfer) createCopy(ctx context.Context, current item, name string, acceptsGrowth bool) (_ fileWriter, _ *entry, err error) {
+func (t *transfer) createCopy(ctx context.Context, current item, name string, acceptsGrowth bool) (_ *entry, err error) {
 	source, initial := current.source, t.describeNewInode(current.source, 0o600)
 	if source.getType() != syscall.S_IFREG {
 		var symlinkTarget string
 		if source.getType() == syscall.S_IFLNK {
 			if symlinkTarget, err = source.parent.readLink(ctx, source); err != nil {
-				return nil, nil, describeSourceError(err)
+				return nil, describeSourceError(err)
 			}
 		}
-		created, err := current.parent.createInode(ctx, name, initial, symlinkTarget)
-		return nil, created, err
+		return current.parent.createInode(ctx, name, initial, symlinkTarget)
 	}
 	reader, err := source.parent.openFile(ctx, source)
 	if err != nil {
-		return nil, nil, describeSourceError(err)
+		return nil, describeSourceError(err)
 	}
 	defer reader.close()
 	writer, created, err := current.parent.createFile(ctx, name, initial)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	defer writer.close()
 	size := int64(source.Size)
 	if acceptsGrowth {
 		size, err = t.copyStablePrefix(ctx, reader, writer, source)
@@ -138,9 +137,9 @@ func (t *transfer) createCopy(ctx context.Context, current item, name string, ac
 		err = checkUnchanged(ctx, reader, source, false)
 	}
 	if err != nil {
-		return writer, nil, err
+		return nil, err
 	}
-	return writer, created, writer.finish(ctx, size)
+	return created, writer.finish(ctx, size)
 }
 
 // copyContent keeps holes.

@@ -64,9 +64,7 @@ func (t *transfer) linkFile(ctx context.Context, current item) error {
 		t.progress.Unchanged.Add(1)
 		return nil
 	}
-	err := t.publishInode(ctx, current, current.existing == nil, func(name string) (fileWriter, error) {
-		return nil, current.parent.link(ctx, group.copied, name)
-	})
+	err := t.publishInode(ctx, current, current.existing == nil, func(name string) error { return current.parent.link(ctx, group.copied, name) })
 	if err == nil {
 		t.recordChange(ActionCopy, current.parent, current.name)
 	}

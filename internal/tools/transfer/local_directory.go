@@ -176,11 +176,25 @@ func (d *localDirectory) createInode(_ context.Context, name string, initial cli
 	return d.describeChild(name)
 }
 
+// createFile omits O_EXCL, which would cost a commit under the directory's lock in a mount.
+// It sets the owner first, because a later change would remove the file's capabilities.
+func (d *localDirectory) createFile(_ context.Context, name string, initial client.NewInode) (fileWriter, *entry, error) {
+	file, err := d.openChild(name, unix.O_WRONLY|unix.O_CREAT)
+	if err != nil {
+		return nil, nil, err
+	}
+	var created *entry
+	if err = file.Chown(int(int32(initial.UID)), int(int32(initial.GID))); err == nil {
+		created, err = d.describeChild(name)
+	}
+	if err != nil {
+		file.close()
+	}
+	return file, created, err
+}
+
 // runOnInode calls run with a path that leads to the inode of child and to no other. start and path locate child.
 func runOnInode(start descriptor, path string, child *entry, run func(procPath string) error) error {
-	if child.procPath != "" {
-		return run(child.procPath)
-	}
 	number, err := unix.Openat(int(start), path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err

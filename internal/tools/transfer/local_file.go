@@ -18,7 +18,7 @@ import (
 	"github.com/kivane/kivo/internal/posix"
 )
 
-// localFile implements fileReader.
+// localFile implements fileReader and fileWriter.
 type localFile struct{ *os.File }
 
 func (file *localFile) readRange(_ context.Context, buffer []byte, offset int64) error {
@@ -48,6 +48,15 @@ func (file *localFile) getAttributes(context.Context) (client.Attributes, error)
 	var stat unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &stat)
 	return decodeStat(&stat), err
+}
+
+func (file *localFile) writeRange(_ context.Context, data []byte, offset int64) error {
+	_, err := file.WriteAt(data, offset)
+	return err
+}
+
+func (file *localFile) finish(_ context.Context, size int64) error {
+	return cmp.Or(file.Truncate(size), file.Close())
 }
 
 func (file *localFile) close() { _ = file.Close() } // finish has reported the errors of writes.

@@ -43,29 +43,23 @@ func findLeftovers(entries []client.DirectoryEntry, names []string) []client.Dir
 }
 
 // publishInode calls create to make the complete copy of a non-directory under a temporary name, and then renames it.
-// If create returns a writer, even with an error, publishInode closes it, and that writer publishes the copy.
-// If isDirect, which excludes a writer, it tries the final name first.
-func (t *transfer) publishInode(ctx context.Context, current item, isDirect bool, create func(name string) (fileWriter, error)) error {
+// If isDirect, it tries the final name first.
+func (t *transfer) publishInode(ctx context.Context, current item, isDirect bool, create func(name string) error) error {
 	parent := current.parent
 	if parent.isChanged.Store(true); t.IsDryRun {
 		return t.freeName(ctx, current)
 	}
 	if isDirect {
-		if _, err := create(current.name); !errors.Is(err, syscall.EEXIST) {
+		if err := create(current.name); !errors.Is(err, syscall.EEXIST) {
 			return err
 		}
 	}
 	temporaryName := getTemporaryStem(current.name) + rand.Text()
-	writer, err := create(temporaryName)
-	if writer != nil {
-		defer writer.close()
-	}
+	err := create(temporaryName)
 	if err == nil {
 		err = t.freeName(ctx, current)
 	}
-	if err == nil && writer != nil {
-		err = writer.publish(ctx, current.name)
-	} else if err == nil {
+	if err == nil {
 		err = parent.rename(ctx, temporaryName, current.name)
 	}
 	if err != nil {

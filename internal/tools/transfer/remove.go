@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/client/txn"
 )
 
 var errMountRoot = errors.New("refusing to remove the root of a volume or mount")
@@ -40,7 +39,7 @@ func Remove(ctx context.Context, paths []string, options Options, progress *Prog
 			t.spawn(&group, func() { t.removeEntries(ctx, &target{directory: parent}, entries) })
 		}
 		for _, tree := range trees {
-			t.spawn(&group, func() { t.removeTree(ctx, &target{directory: tree.parent}, tree.name, tree.entry.openDirectory) })
+			t.spawn(&group, func() { t.removeTree(ctx, tree.parent, tree.name, tree.entry.openDirectory) })
 		}
 		group.Wait()
 		return nil
@@ -83,42 +82,14 @@ func (t *transfer) removeEntries(ctx context.Context, parent *target, entries []
 			files = append(files, child)
 			continue
 		}
-		spawnRemoval(func() bool { return t.removeSubdirectory(ctx, parent, child) })
+		open := func(ctx context.Context) (directory, error) { return t.openForRemoval(ctx, parent.directory, child) }
+		spawnRemoval(func() bool { return t.removeTree(ctx, parent.directory, child.Name, open) })
 	}
 	for page := range slices.Chunk(files, pageSize) {
 		spawnRemoval(func() bool { return t.removeFiles(ctx, parent.directory, page) })
 	}
 	group.Wait()
 	return !hasFailed.Load()
-}
-
-// removeSubdirectory is removeTree for a listed child. It keeps the paths of changes in a volume short.
-func (t *transfer) removeSubdirectory(ctx context.Context, parent *target, child client.DirectoryEntry) (isRemoved bool) {
-	if opened, isInVolume := parent.directory.(*volumeDirectory); isInVolume && !t.IsDryRun && parent.removalDepth >= txn.MaxRemovalDepth {
-		root := parent.removalRoot.(*volumeDirectory)
-		if opened.inodes.RemoveRelocated(opened.withPath(ctx), root.inode, opened.inode, child.Name, func(staging client.DirectoryEntry) bool {
-			isRemoved = t.removeStaging(ctx, root, staging, opened.getPath(selfName))
-			return isRemoved
-		}) {
-			return isRemoved
-		}
-	}
-	open := func(ctx context.Context) (directory, error) { return t.openForRemoval(ctx, parent.directory, child) }
-	return t.removeTree(ctx, parent, child.Name, open)
-}
-
-// removeStaging removes the directory staging of root. It reports the entries as those of originalPath, from which they were moved.
-func (t *transfer) removeStaging(ctx context.Context, root *volumeDirectory, staging client.DirectoryEntry, originalPath string) (isRemoved bool) {
-	opened := root.volumeAccess.openDirectory(originalPath, staging.Inode)
-	opened.path = root.extendPath(staging)
-	children, err := opened.listEntries(ctx, "")
-	if err == nil {
-		if !t.removeEntries(ctx, &target{directory: opened, removalRoot: root, removalDepth: 1}, children) {
-			return false
-		}
-		err = root.removeDirectory(ctx, staging.Name)
-	}
-	return err == nil || t.finishRemoval(ctx, root, staging.Name, err)
 }
 
 // openForRemoval lets a synchronization delete the read-only directories that it has copied.
@@ -146,7 +117,7 @@ func (t *transfer) removeFiles(ctx context.Context, parent directory, files []cl
 }
 
 // removeTree removes the directory that open returns, which is name in parent.
-func (t *transfer) removeTree(ctx context.Context, parent *target, name string, open func(context.Context) (directory, error)) (isRemoved bool) {
+func (t *transfer) removeTree(ctx context.Context, parent directory, name string, open func(context.Context) (directory, error)) (isRemoved bool) {
 	opened, err := open(ctx)
 	if err != nil {
 		return t.finishRemoval(ctx, parent, name, err)
@@ -156,11 +127,7 @@ func (t *transfer) removeTree(ctx context.Context, parent *target, name string, 
 		return t.finishRemoval(ctx, parent, name, errMountRoot)
 	}
 	children, err := opened.listEntries(ctx, "")
-	emptied := &target{directory: opened, removalRoot: opened}
-	if parent.removalRoot != nil {
-		emptied.removalRoot, emptied.removalDepth = parent.removalRoot, parent.removalDepth+1
-	}
-	if err == nil && !t.removeEntries(ctx, emptied, children) {
+	if err == nil && !t.removeEntries(ctx, &target{directory: opened}, children) {
 		return false
 	}
 	// An empty directory need not be readable.

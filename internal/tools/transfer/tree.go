@@ -36,10 +36,8 @@ type entry struct {
 	id     fileID
 	// aclName is set if the inode has an access control list, which the volume cannot enforce.
 	aclName string
-	// isTemporary is set for a regular file of a volume that this run has created without a name.
+	// isTemporary is set for a regular file of a volume that this run has created under a temporary name.
 	isTemporary bool
-	// procPath is set while a local file has no name, and leads to it.
-	procPath string
 }
 
 func (e *entry) getPath() string    { return e.parent.getPath(e.name) }
@@ -85,8 +83,8 @@ type directory interface {
 
 	// createInode creates a directory, a special file, or a symbolic link to symlinkTarget.
 	createInode(ctx context.Context, name string, initial client.NewInode, symlinkTarget string) (*entry, error)
-	// createFile creates a regular file that has no name, or else temporaryName, until its writer publishes it.
-	createFile(ctx context.Context, temporaryName string, initial client.NewInode) (fileWriter, *entry, error)
+	// createFile creates a regular file under a name that nobody else uses.
+	createFile(ctx context.Context, name string, initial client.NewInode) (fileWriter, *entry, error)
 	// link accepts a file of the same file system whose parent is closed.
 	link(ctx context.Context, file *entry, name string) error
 	rename(ctx context.Context, oldName, newName string) error
@@ -119,8 +117,6 @@ type fileWriter interface {
 	writeRange(ctx context.Context, data []byte, offset int64) error
 	// finish sets the size and saves the file.
 	finish(ctx context.Context, size int64) error
-	// publish gives the finished file name, as by rename.
-	publish(ctx context.Context, name string) error
 	close()
 }
 

@@ -77,7 +77,7 @@ func (d *volumeDirectory) withPath(ctx context.Context) context.Context {
 	return txn.WithPath(ctx, d.path)
 }
 
-// withChildPath is withPath for a change of child. A temporary file needs none, since its link checks the path.
+// withChildPath is withPath for a change of child. A temporary file needs none, since its rename checks the path.
 func (d *volumeDirectory) withChildPath(ctx context.Context, child *entry) context.Context {
 	if child.isTemporary {
 		return ctx
@@ -189,19 +189,18 @@ func (d *volumeDirectory) createInode(ctx context.Context, name string, initial 
 	return d.newEntry(name, &client.Description{Attributes: created.Attributes}), d.wrapError("create", name, err)
 }
 
-func (d *volumeDirectory) createFile(ctx context.Context, temporaryName string, initial client.NewInode) (fileWriter, *entry, error) {
-	permissions, err := d.checkPermissions(ctx, posix.AccessWrite|posix.AccessExecute)
-	if err != nil {
+// createFile uses createInode, because [client.InodeClient.Create] does not check the directory's path.
+func (d *volumeDirectory) createFile(ctx context.Context, name string, initial client.NewInode) (fileWriter, *entry, error) {
+	if _, err := d.checkPermissions(ctx, posix.AccessWrite|posix.AccessExecute); err != nil {
 		return nil, nil, d.wrapError("create a file in", selfName, err)
 	}
-	initial.GID = d.chooseGroup(&permissions, initial.GID)
-	handle, attributes, err := d.inodes.CreateAnonymous(d.withPath(ctx), d.inode, initial)
+	file, err := d.createInode(ctx, name, initial, "")
 	if err != nil {
-		return nil, nil, d.wrapError("create a file in", selfName, err)
+		return nil, nil, err
 	}
-	file := d.newEntry(temporaryName, &client.Description{Attributes: attributes})
 	file.isTemporary = true
-	return volumeWriter{handle, d}, file, nil
+	handle, _, err := d.inodes.Open(ctx, file.Inode, syscall.O_WRONLY)
+	return volumeWriter{handle}, file, d.wrapError("create", name, err)
 }
 
 func (d *volumeDirectory) getShardLoad() *semaphore.Weighted {

@@ -83,10 +83,7 @@ func (reader *volumeReader) close() {
 }
 
 // volumeWriter implements fileWriter.
-type volumeWriter struct {
-	handle *client.Handle
-	parent *volumeDirectory
-}
+type volumeWriter struct{ handle *client.Handle }
 
 func (writer volumeWriter) writeRange(ctx context.Context, data []byte, offset int64) error {
 	return writer.handle.WriteAt(ctx, data, offset)
@@ -94,11 +91,6 @@ func (writer volumeWriter) writeRange(ctx context.Context, data []byte, offset i
 
 func (writer volumeWriter) finish(ctx context.Context, size int64) error {
 	return cmp.Or(writer.handle.Truncate(ctx, size), writer.handle.Sync(ctx))
-}
-
-func (writer volumeWriter) publish(ctx context.Context, name string) error {
-	parent := writer.parent
-	return parent.wrapError("replace", name, parent.inodes.LinkAnonymous(parent.withPath(ctx), writer.handle, parent.inode, name))
 }
 
 func (writer volumeWriter) close() { writer.handle.Release() }

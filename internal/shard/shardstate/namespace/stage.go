@@ -178,7 +178,7 @@ func (s *stage) changeLinks(change posix.LinkChange) syscall.Errno {
 		}
 		record = s.newInode(s.transaction.NewInode)
 		s.created = record
-	case record == nil || record.Attributes.LinkCount == 0 && (record.RelinkableOrphanIndex == 0 || change.From != 0):
+	case record == nil || record.Attributes.LinkCount == 0:
 		return syscall.ENOENT
 	case change.To != 0 && change.FileType != record.fileType():
 		return syscall.EINVAL
@@ -351,22 +351,9 @@ func (s *stage) flush() {
 			s.Observer.AfterCreate(record.Attributes)
 			continue
 		}
-		s.updateOrphanQueue(record)
 		s.saveInode(record)
-	}
-}
-
-// updateOrphanQueue keeps record, whose links have changed, in QUEUE_ORPHANS exactly while it has none.
-func (s *stage) updateOrphanQueue(record *inodeRecord) {
-	item := &metapb.QueueItem{Queue: metapb.Queue_QUEUE_ORPHANS, Inode: uint64(record.id()), Index: record.RelinkableOrphanIndex}
-	if record.RelinkableOrphanIndex != 0 {
-		s.dequeue(item)
-		record.RelinkableOrphanIndex = 0
-	}
-	if record.Attributes.LinkCount == 0 {
-		s.enqueue(item)
-		if s.transaction.AllowsRelink && s.Version >= volume.ClusterVersion3 && record.fileType() == syscall.S_IFREG {
-			record.RelinkableOrphanIndex = item.Index
+		if record.Attributes.LinkCount == 0 {
+			s.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_ORPHANS, Inode: uint64(record.id())})
 		}
 	}
 }
