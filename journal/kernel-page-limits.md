@@ -13,6 +13,6 @@ The functions were read in Debian's 6.12.124, unless a row names 6.1.197.
 Two cases have no proof:
 
 - Before Linux 6.6, a store to bytes that a `write` has just changed can be skipped, if the drop after that write blocks on another thread's page lock. `fuse_fill_write_pages` (6.1) keeps
-  the last page locked only if it is not up to date, and the request does not say so. Waiting for the drop would deadlock in that case. Asking `mincore` might tell them apart, and was not tried. It was never seen.
+  the last page locked only if it is not up to date, and the request does not say so. Waiting for the drop would deadlock in that case. Asking `mincore` might tell them apart, and was not tried. It was [reproduced and narrowed](bug-store-after-cached-write.md) later.
 - With a mapping, appends and truncations on two mounts, the slowest call took 1.6 s in one run of 25 s at a load average of 200. It was on the mount without the mapping.
   Stacks from two slow calls showed waits for the write lease and for a writer's registration. No call took the 5 s of the earlier report.
