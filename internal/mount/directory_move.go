@@ -47,7 +47,8 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		return directory, nil
 	}
 	tree.cancelMove(directory)
-	if handler.placeDirectory(directory, name) {
+	// An eviction detaches the mounts below the old name, and a create only needs to know that the name exists.
+	if !call.isCreatingName() && handler.placeDirectory(directory, name) {
 		return directory, nil
 	}
 	// Callers other than a rename or a create keep their alias, because a change invalidates working directories and mounts in it.
