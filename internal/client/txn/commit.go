@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 
@@ -136,7 +137,10 @@ func combineVotes(votes []vote) (outcome, error) {
 		case errno == 0:
 			combined.inodes = append(combined.inodes, vote.result.Inodes...)
 		case errno != syscall.EAGAIN:
-			failure = errno
+			// Another shard's errno says nothing about a path that does not exist.
+			if !errors.Is(failure, syscall.ENOENT) {
+				failure = errno
+			}
 		default:
 			conflict = errConflict
 			if vote.result.IsNameReserved {
