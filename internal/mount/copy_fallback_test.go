@@ -3,6 +3,7 @@ package mount
 import (
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,14 +13,16 @@ import (
 
 func TestProcessWithAReusedIDInheritsNoRefusal(t *testing.T) {
 	processID := uint32(os.Getpid())
-	current, predecessor := readProcessIdentity(processID), readProcessIdentity(processID)
+	handler := &handler{fileSystem: &fileSystem{}}
+	handler.recordRefusal(processID, 2, client.Name{}, syscall.EIO)
+	isRefused, _ := handler.refusals.findRefusal(processID, 2)
+	require.True(t, isRefused)
+
+	predecessor := readProcessIdentity(processID)
 	predecessor.startTicks--
-	for _, process := range []processIdentity{current, predecessor} {
-		var refusals linkRefusals
-		refusals.addRefusals(map[linkRefusal]refusalState{{process: process, inode: 2}: {}})
-		isRefused, _ := refusals.findRefusal(processID, 2)
-		require.Equal(t, process == current, isRefused)
-	}
+	handler.refusals.states = map[linkRefusal]refusalState{{process: predecessor, inode: 2}: {}}
+	isRefused, _ = handler.refusals.findRefusal(processID, 2)
+	require.False(t, isRefused)
 }
 
 func TestRefusalOfAnUnknownSourceYieldsOnlyItsName(t *testing.T) {
@@ -38,8 +41,9 @@ func TestRefusalsOfAnExitedProcessAreRemoved(t *testing.T) {
 	exited, live := linkRefusal{process: readProcessIdentity(uint32(child.Process.Pid)), inode: 2}, linkRefusal{process: process, inode: 2}
 	require.NoError(t, child.Wait())
 
-	refusals := linkRefusals{states: map[linkRefusal]refusalState{exited: {}, live: {}}}
-	refusals.addRefusals(map[linkRefusal]refusalState{{process: process, inode: 3}: {}})
-	require.NotContains(t, refusals.states, exited)
-	require.Contains(t, refusals.states, live)
+	handler := &handler{fileSystem: &fileSystem{}}
+	handler.refusals.states = map[linkRefusal]refusalState{exited: {}, live: {}}
+	handler.recordRefusal(process.id, 3, client.Name{}, syscall.EIO)
+	require.NotContains(t, handler.refusals.states, exited)
+	require.Contains(t, handler.refusals.states, live)
 }

@@ -43,7 +43,8 @@ def check(is_control: bool) -> None:
         saved_content, new_content = os.urandom(50000), os.urandom(2 * MEBIBYTE)
         source, destination = mount.path / "upload.tmp", mount.path / "cover"
         destination.write_bytes(saved_content)
-        descriptor = os.open(source, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644)
+        # With O_EXCL the copy would be refused whether or not the failed rename was recorded.
+        descriptor = os.open(source, os.O_WRONLY | os.O_CREAT | (os.O_EXCL if is_kill else 0), 0o644)
         if not is_kill and not is_control:
             (cluster.west / "filler").write_bytes(os.urandom(52 * MEBIBYTE))
         os.write(descriptor, new_content)
