@@ -127,6 +127,19 @@ func ListIncompleteFiles(err error) (files []Inode) {
 
 // reportLossesBelow precedes the move of the entry name. A directory that is moved publishes the files below it.
 func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name) error {
+	return inodes.checkLossesBelow(ctx, name, false)
+}
+
+// CheckLossesBelow returns the error for ListIncompleteFiles with which a Rename of name would fail. That Rename still fails.
+func (inodes *InodeClient) CheckLossesBelow(ctx context.Context, directory Inode, name string) error {
+	source, err := inodes.prepareName(directory, name)
+	if err != nil {
+		return err
+	}
+	return convertError(inodes.checkLossesBelow(ctx, source, true))
+}
+
+func (inodes *InodeClient) checkLossesBelow(ctx context.Context, name txn.Name, isDryRun bool) error {
 	if !inodes.writes.HasUnsyncedLosses() {
 		return nil
 	}
@@ -136,7 +149,7 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 	} else if err != nil {
 		return err
 	}
-	return inodes.writes.ReportLossesToDirectory(ctx, func(file volume.InodeID) (bool, error) {
+	return inodes.writes.ReportLossesToDirectory(ctx, isDryRun, func(file volume.InodeID) (bool, error) {
 		// Concurrent moves can make the parents that are read one by one form a cycle.
 		for current, isVisited := Inode(file), map[Inode]bool{0: true, RootInode: true}; !isVisited[current]; {
 			attributes, err := inodes.GetPermissions(ctx, current)

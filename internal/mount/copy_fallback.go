@@ -96,7 +96,35 @@ func (handler *handler) recordRefusal(threadID uint32, inode client.Inode, name 
 	handler.refusals.addRefusals(added)
 }
 
-func (file *openFile) recordCreator(creator processIdentity) {
+// exclusiveCreator is the process that has created a file with O_EXCL, and its latest descriptor that counts as the creating one.
+type exclusiveCreator struct {
+	process processIdentity
+	file    *openFile
+	expiry  time.Time
+}
+
+// expectsReopen reports whether the descriptor has not changed the file, and expiry has not passed. It accepts a nil receiver.
+func (creator *exclusiveCreator) expectsReopen(now time.Time) bool {
+	if creator == nil || now.After(creator.expiry) {
+		return false
+	}
+	creator.file.mu.Lock()
+	defer creator.file.mu.Unlock()
+	return creator.file.startedChanges == 0
+}
+
+// recordCreator follows each open. PHP's tempnam closes the file that it has created, and the program opens it again.
+// So until the creating descriptor has changed the file, the next writable one of its process counts as creating too.
+func (handler *handler) recordCreator(file *openFile, isExclusiveCreate bool) {
+	previous := file.node.creator.Load()
+	if !isExclusiveCreate && (!file.isWritable() || !previous.expectsReopen(time.Now())) {
+		return
+	}
+	creator := readProcessIdentity(handler.reply.threadID)
+	if !isExclusiveCreate && !creator.mayEqual(previous.process) {
+		return
+	}
+	file.node.creator.Store(&exclusiveCreator{creator, file, time.Now().Add(copyFallbackTime)})
 	file.slot.CreatorID.Store(creator.id)
 	file.slot.CreatorStartTicks.Store(creator.startTicks)
 	file.slot.IsExclusiveCreator.Store(true)

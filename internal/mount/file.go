@@ -70,11 +70,9 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 	}
 	file.slot.IsDirty.Store(!isCreated && flags&syscall.O_TRUNC != 0)
 	file.hasClearedCapabilities.Store(isCreated)
-	if isCreated && flags&syscall.O_EXCL != 0 {
-		file.recordCreator(readProcessIdentity(handler.reply.threadID))
-	}
 	out.Fh = file.number
 	out.OpenFlags = handler.cache.pages.openFile(&handler.reply, file, attributes, isCreated)
+	handler.recordCreator(file, isCreated && flags&syscall.O_EXCL != 0)
 	if flags&syscall.O_TRUNC != 0 {
 		file.noteOverwrite(byteRange{0, volume.MaxFileSize})
 		handler.cache.sizes.noteTruncation(inode, 0)

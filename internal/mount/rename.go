@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"syscall"
 	"time"
 
@@ -28,7 +29,8 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		handler.recordRefusal(input.Pid, handler.aliases.getInode(handler.names.getInode(source)), client.Name{Directory: handler.getInode(input.NodeId), Name: oldName}, err)
 	}
 	if err := handler.checkWritable(); err != nil {
-		recordRefusal(err)
+		defer handler.noteDirectoryLocks(source.Directory, target.Directory)()
+		recordRefusal(errors.Join(err, handler.inodes.CheckLossesBelow(handler.ctx, handler.getInode(input.NodeId), oldName)))
 		return getStatus(err)
 	}
 	handler.cache.names.beginMutation(&handler.reply, source, target)

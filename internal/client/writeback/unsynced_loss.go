@@ -87,7 +87,8 @@ func (err *DirectoryLossError) Error() string {
 func (err *DirectoryLossError) Unwrap() error { return err.Err }
 
 // ReportLossesToDirectory fails if isInside holds for files that still lack writes, whose loss neither Sync nor this has reported.
-func (table *Table) ReportLossesToDirectory(ctx context.Context, isInside func(volume.InodeID) (bool, error)) error {
+// With isDryRun, that failure does not count as a report.
+func (table *Table) ReportLossesToDirectory(ctx context.Context, isDryRun bool, isInside func(volume.InodeID) (bool, error)) error {
 	var failure DirectoryLossError
 	losses := table.copyUnsyncedLosses()
 	for _, inode := range slices.Sorted(maps.Keys(losses)) {
@@ -107,7 +108,9 @@ func (table *Table) ReportLossesToDirectory(ctx context.Context, isInside func(v
 			table.forgetLoss(inode, lost)
 		} else {
 			failure.Inodes, failure.Err = append(failure.Inodes, inode), cmp.Or(failure.Err, lost.report())
-			defer lost.isReportedToDirectory.Store(true)
+			if !isDryRun {
+				defer lost.isReportedToDirectory.Store(true)
+			}
 		}
 	}
 	if failure.Err == nil {

@@ -1,0 +1,9 @@
+# PHP copied an incomplete `tempnam` file between bind mounts
+
+- **Found by** an independent test of the fixes of lost writes.
+- **Symptom.** The daemon died during the `close` of `file_put_contents`, whose error PHP ignores. `rename` then replaced a saved file by an empty one, and returned success.
+- **Cause.** The [creator](bug-copy-after-unrecorded-rename.md) was recorded only for the descriptor that `tempnam` closes at once.
+- **Fix.** Until the creating descriptor has changed the file, the record passes to the next writable descriptor that its process opens within a minute.
+- **Limit (reasoned).** Between the two opens the record is in the daemon's memory. After that minute, a restart or the kernel's eviction of the inode, the file counts as one that was created without `O_EXCL`.
+- **Test.** `programs/php_tempnam_through_bind_mount_replaces_file`.
+- **Cost (reasoned).** The mount keeps its state of an empty file that was created with `O_EXCL` for up to a minute instead of a second.
