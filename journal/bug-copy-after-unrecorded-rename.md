@@ -11,6 +11,6 @@
 | Failed while its source's inode was unknown, so that every incomplete file was refused | The record has the source's name, and `open` looks that up | `TestRefusalOfAnUnknownSourceYieldsOnlyItsName` |
 
 - **Rejected by reasoning.** A record at the failed `close` dies with the daemon that was serving it. Refusing every writer would keep a server from reading any file that it had failed to save.
-- **Open.** Without `O_EXCL`, the third row still publishes the file (`move_through_bind_mount_copies_incomplete_file`). All callers outside the daemon's PID namespace have the ID 0,
+- **Open.** Without `O_EXCL`, the third row still publishes the file (`move_through_bind_mount_copies_incomplete_file`, `move_copies_file_after_killed_rename`). All callers outside the daemon's PID namespace have the ID 0,
   so a refusal applies to each of them (`hidden_refused_rename_blocks_all_readers`). The `open` of a reader and that of a copy are then the same request, and allowing both would publish the file.
 - **Cost (reasoned).** Two reads of `/proc` for each create with `O_EXCL`, and 16 bytes per slot. Such a creator cannot open its incomplete file for reading for a minute.
