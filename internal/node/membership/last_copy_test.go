@@ -66,3 +66,38 @@ func TestGroupLeavesLostNodeBesideRefillingOneOnlyIfVerified(t *testing.T) {
 	require.Len(t, candidates, 127)
 	require.Equal(t, volume.AllRegions.Without(1), candidates[2].regions)
 }
+
+func TestDrainGivesUpChunksOnlyBesideAnEmptyDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDraining, isNeighborDown bool
+		leftoverCount              uint32
+		expectedCount              int
+	}{
+		"removal":                  {isDraining: true},
+		"out timeout":              {expectedCount: 128},
+		"predecessor is down":      {isDraining: true, isNeighborDown: true, expectedCount: 128},
+		"predecessor has its copy": {isDraining: true, leftoverCount: 1, expectedCount: 128},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulation := newSimulation(t, 2)
+			neighbor := clustermap.GetRegionNodes(simulation.clusterMap, 0)[1].Id
+			simulation.downNodes = []uint32{2}
+			if test.isNeighborDown {
+				simulation.downNodes = append(simulation.downNodes, neighbor)
+			}
+			if test.isDraining {
+				clustermap.GetNode(simulation.clusterMap, 2).State = draining
+			}
+			simulation.adjustReport = func(node uint32, report *membershippb.NodeReport) {
+				switch node {
+				case 1:
+					report.RefillingPlacementGroupCount = 1
+				case neighbor:
+					report.LeftoverPlacementGroupCount = test.leftoverCount
+				}
+			}
+			simulation.run(2 * DefaultOutTimeout)
+			require.Equal(t, test.expectedCount, clustermap.CountMemberships(simulation.clusterMap.PlacementGroups, 2))
+		})
+	}
+}

@@ -298,6 +298,16 @@ func (plan *planner) hasAcknowledgedChunks(node uint32) bool {
 	return report != nil && report.AssignedPlacementGroupCount == plan.assignedCounts[node] && report.RefillingPlacementGroupCount == 0
 }
 
+// hasAllRegionCopies reports whether no other node of node's region can have a chunk of node's groups.
+// An acknowledged chunk that node lacks was then lost with its disk.
+func (plan *planner) hasAllRegionCopies(node uint32) bool {
+	region := volume.Region(clustermap.GetNode(plan.current, volume.NodeID(node)).Region)
+	return !slices.ContainsFunc(clustermap.GetRegionNodes(plan.current, region), func(other *clusterpb.Node) bool {
+		report := plan.getCurrentReport(other.Id)
+		return report == nil || report.LeftoverPlacementGroupCount > 0
+	})
+}
+
 func (plan *planner) isRefilled(node uint32) bool {
 	return plan.hasAcknowledgedChunks(node) && plan.getCurrentReport(node).LaggingPlacementGroupCount == 0
 }
@@ -320,8 +330,11 @@ func (plan *planner) movePlacementGroups(region volume.Region) (isChanged bool) 
 			continue
 		}
 		// A refill needs both other regions. If one is lost or refilling, the source may have the only copy of a chunk, so it stays until the survivors are verified.
+		// The operator's drain of the source gives up such a chunk only if the disk with its other copy is lost.
 		canMove := slices.Contains(plan.verifiedGroups, uint32(index)) ||
-			!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return node != source && !plan.hasAcknowledgedChunks(node) })
+			!slices.ContainsFunc(placement.Nodes, func(node uint32) bool {
+				return node != source && !plan.hasAcknowledgedChunks(node) && (plan.getState(source) != draining || !plan.hasAllRegionCopies(node))
+			})
 		// While the source lives, nothing is urgent, so the move waits until every copy is complete. That of a full node cannot
 		// become so, and two full nodes must not wait for each other. The source keeps its copy until all three have applied it.
 		if !plan.isLost(source) {
