@@ -137,6 +137,10 @@ share of the region's data.`,
 				address = net.JoinHostPort(strings.Trim(address, "[]"), defaultNodePort)
 			}
 			node := client.NewNode(region, settings.Name, address)
+			// A restored map lacks the nodes that were added after the backup, whose certificates stay valid for their IDs.
+			for _, member := range directory.Cluster.AddedNodes {
+				node.Id = max(node.Id, uint32(member.ID)+1)
+			}
 			settings.Member = config.Member{ID: volume.NodeID(node.Id), Name: node.Name, Region: arguments[0], Address: address}
 			// The map comes first, so that a conflicting name cannot overwrite another node's files.
 			if err := client.AddNode(command.Context(), node); err != nil {
