@@ -1,18 +1,19 @@
-# Hundreds of writers of one file wait over 30 s (partly open)
+# Hundreds of writers of one file wait over 30 s (open)
 
 - **Found by** reading the cost of the [queues of blocked operations](bug-blocked-operations-starve.md), and then measured.
 - **Symptom.** When 600 clients write to one file at once, the last waits about 60 s (three runs), against 35 s in version 2 (one run). No call fails.
 - **Cause.** Each writer holds the exclusive lease for one commit, about 90 ms. A rename from another shard holds the name for longer.
 - **Wrong guess:** that near clients pass far ones. Waits differ between regions by a factor of at most 1.5 (below), so no other order would remove them.
-- **Fix.** No order of 600 exclusive turns is fast enough, but only a buffered change needs one. A change that has waited 6 s returns its lease unused,
+- **Failed attempt** (ae00df1, undone). No order of 600 exclusive turns is fast enough, but only a buffered change needs one. A change that has waited 6 s returns its lease unused,
   and commits before its call returns, under a shared `observe` lease. The longest of 600 writes fell from 73-74 s (two runs) to 7.2-8.5 s (four runs), on a loaded machine.
 - **Rejected:** committing under no lease. The write could then land after another mount has filled a mapped page, whose write-back would undo it.
-- **Cost** (reasoned). Such a call also waits for its commit, and other mounts can see its `O_TRUNC` before the write that follows.
-- **Tests.** `TestLongQueueOfWritersSharesItsCommits`, `TestWriteThroughWaitsForALaterPin` and `stress/many_writers_wait_over_30_seconds`.
-- **What stays.** Pins must exclude all other changes, so they still take turns. Mappings take one, and so do changes of size or attributes beside an `O_RDWR` descriptor.
+- **Why it is undone.** An independent test paused such a writer for 6 s. Its synced write then landed after its `observe` lease had expired, and another mount's mapped page
+  undid it in 4 of 7 runs (cause by reading: apply fences only buffered Writes). Fencing these Writes too, and repeating them under a new lease, was not tried.
+- **Test.** `stress/many_writers_wait_over_30_seconds`, expected to fail.
+- **Pins** must exclude all other changes, so they took turns even then. Mappings take one, and so do changes of size or attributes beside an `O_RDWR` descriptor.
   `stress/many_pinning_writers_wait_over_30_seconds` is expected to fail. Renames from other shards onto one name are unchanged too.
 
-Before the fix: 300 clients of the Go API, each with a pause of 2 s, in virtual time with the default round trips (one run each). Times cover the whole sequence of calls.
+300 clients of the Go API, each with a pause of 2 s, in virtual time with the default round trips (one run each). Times cover the whole sequence of calls.
 
 | Change of one file | Per second | Longest in east / west / europe |
 |---|---|---|

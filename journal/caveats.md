@@ -37,7 +37,7 @@ A *proof* is an argument, from source or from two equal histories, that no daemo
 | Mappings outlive both processes, or `umount -f` | Proof | [limits](kernel-limits.md), [supervisor](mount-supervisor.md) |
 | Caches are served after a suspend or a hidden pause | Proof for pages. Timeouts of 0 would remove it for names and attributes, and were rejected by reasoning. | [limits](kernel-limits.md), [suspend](suspend.md) |
 | Renames between directories wait for each other | Proof | [renames](bug-serialized-renames.md) |
-| Writers of one file take turns | Fixed for plain writes. Proof for pinned leases. **Neither** for renames onto one name. | [many writers](bug-many-writers-of-one-file.md) |
+| Writers of one file take turns | Attempt for plain writes. Proof for pinned leases. **Neither** for renames onto one name. | [many writers](bug-many-writers-of-one-file.md) |
 | Space returns 40 s after a mount has left | Proof while opens are not logged. Logging them was not attempted. | [departed mount](bug-departed-mount-delays-free-space.md) |
 
 ## [Mounting](../docs/mounting.md)

@@ -70,8 +70,6 @@ type change struct {
 	mode metapb.WriteMode
 	// pinned, if set, is the lease under which the change was produced.
 	pinned *writelease.Lease
-	// startTime is set by applyChange.
-	startTime time.Time
 }
 
 func (requested *change) isAppend() bool { return requested.mode == writelease.ModeAppend }
@@ -86,7 +84,6 @@ func (requested *change) fits(unsealed *commit, lease *writelease.Lease) bool {
 
 // applyChange adds requested to the unsealed commit of inode, and returns that commit. It waits while the buffer is full.
 func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, requested change) (*commit, error) {
-	requested.startTime = time.Now()
 	requested.addSideEffects(ctx)
 	file := table.acquireFile(inode)
 	defer table.releaseFile(file)
@@ -99,9 +96,6 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 	}
 	for attempt := 1; ; attempt++ {
 		changed, err := file.tryLeasedChange(ctx, requested, attempt)
-		if errors.Is(err, errContended) {
-			return file.writeThrough(ctx, requested)
-		}
 		if !errors.Is(err, errUnregistered) {
 			return changed, err
 		}
@@ -112,7 +106,7 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 func (file *File) tryLeasedChange(ctx context.Context, requested change, attempt int) (changed *commit, err error) {
 	lease := requested.pinned
 	if lease == nil {
-		if lease, err = file.acquireLease(ctx, &requested); err != nil {
+		if lease, err = file.table.config.Leases.Acquire(ctx, file.id, requested.mode); err != nil {
 			return nil, err
 		}
 		lease = file.preferRegistered(lease)
