@@ -4,5 +4,5 @@
 - **Symptom.** Two restored regions run, and the third starts unrestored. It waits for the stopped, added nodes to confirm its disk, and does not rebuild until it is restarted.
 - **Cause** (from the code and the logs). It has both restored nodes' answers before they abandon it. It sends no position before it is validated,
   so they never answer again, and it does not ask verified peers again.
-- **Not tried.** Repeating the request until the disk is validated. The rebuild that would follow is [itself unsafe](bug-self-rebuilt-node-accepts-discarded-history.md); wiping the node avoids both.
+- **Not tried.** Repeating the request until the disk is validated. Wiping the node avoids the bug.
 - **Test.** `unrestored_node_waits_for_added_nodes` is expected to fail.

@@ -199,6 +199,7 @@ func (validator *diskValidator) advance() {
 			}
 		}
 		validator.wasRolledBack, validator.awaitedNodes, validator.conflictingNodes = disk.record.IsInitialized, nil, nil
+		source = cmp.Or(source, validator.findPrevailingHistory())
 		validator.startGeneration(generation + 1)
 		if source != nil {
 			validator.excludeOtherHistories(source)

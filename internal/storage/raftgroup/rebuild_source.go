@@ -54,6 +54,17 @@ func (validator *diskValidator) findRebuildSource() (source *peerHistory) {
 	return source
 }
 
+// findPrevailingHistory returns the peers that have abandoned this disk, or nil if none has.
+func (validator *diskValidator) findPrevailingHistory() *peerHistory {
+	clusterMap := validator.findPrevailingMap()
+	if clusterMap == nil {
+		return nil
+	}
+	members := maps.Clone(validator.peers.byID)
+	maps.DeleteFunc(members, func(_ volume.NodeID, other *peer) bool { return !validator.shared.disk.isAbandonedBy(other.answer) })
+	return &peerHistory{members: members, clusterMap: clusterMap}
+}
+
 // canRebuild reports whether history has a quorum without this node, in the control log and in each of this node's groups.
 // It skips a group whose other nodes cannot be asked because this node's map lacks them, but only if a member is in another group's quorum.
 func (validator *diskValidator) canRebuild(history *peerHistory) bool {
