@@ -27,11 +27,7 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	}
 	call := readSystemCall(threadID)
 	// This precedes isRevalidation, whose notification can keep waiting for the lock.
-	mayMove := !call.mayBeRename()
-	if !call.isKnown || call.isCreatingName() {
-		// The lookup of a name to be created holds the directory's lock like a rename, and has no retry.
-		mayMove = isSupervisorThread(threadID) || handler.excludesRenames(name.Directory)
-	}
+	mayMove := !call.mayBeRename() || !call.isKnown && (isSupervisorThread(threadID) || handler.excludesRenames(name.Directory))
 	if handler.isRevalidation(name) {
 		// A revalidation moves nothing. If the entry has another node, a second lookup follows.
 		tree.countRevalidation(directory)
@@ -47,12 +43,11 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		return directory, nil
 	}
 	tree.cancelMove(directory)
-	// An eviction detaches the mounts below the old name, and a create only needs to know that the name exists.
-	if !call.isCreatingName() && handler.placeDirectory(directory, name) {
+	if handler.placeDirectory(directory, name) {
 		return directory, nil
 	}
-	// Callers other than a rename or a create keep their alias, because a change invalidates working directories and mounts in it.
-	return handler.aliases.addAlias(alias{inode: directory, name: name, fileType: syscall.S_IFDIR, isSingleUse: call.isKnown && call.mayBeRename() || call.isCreatingName()})
+	// Callers other than a rename keep their alias, because a change invalidates working directories and mounts in it.
+	return handler.aliases.addAlias(alias{inode: directory, name: name, fileType: syscall.S_IFDIR, isSingleUse: call.isKnown && call.mayBeRename()})
 }
 
 // checkOtherNodes precedes the open of a directory through identity. The kernel keeps the flock of a directory per node and sends no

@@ -61,9 +61,20 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 // excludesSources reports whether the locks of other directories show that no rename to target holds the inode of entry as its source.
 func (fileSystem *fileSystem) excludesSources(target client.Name, entry *client.Entry) bool {
 	sources, hasUnknown := fileSystem.names.getSources(target, entry)
-	return !hasUnknown && !slices.ContainsFunc(sources, func(source client.Name) bool {
-		return source.Directory == target.Directory || !fileSystem.excludesRenames(source.Directory)
-	})
+	if hasUnknown || slices.ContainsFunc(sources, func(source client.Name) bool { return source.Directory == target.Directory }) {
+		return false
+	}
+	result := make(chan bool, 1)
+	go func() {
+		result <- !slices.ContainsFunc(sources, func(source client.Name) bool { return !fileSystem.excludesRenames(source.Directory) })
+	}()
+	select {
+	case isExcluded := <-result:
+		return isExcluded
+	case <-time.After(directoryLockTimeout):
+		// A probe needs the attributes of its directory, whose shard may have stopped.
+		return false
+	}
 }
 
 // areLinks reports whether all names held the inode of entry at the time of its lookup. A rename between two links rightly does nothing.

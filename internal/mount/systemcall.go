@@ -16,9 +16,6 @@ import (
 // the native rename if there is one, and rename, renameat and renameat2 of 32-bit programs.
 var renameCalls = map[string][]int{"amd64": {82, 38, 302, 353}, "arm64": {38, 329, 382}}
 
-// creatingCalls holds, by architecture, the numbers of mkdir, mknod, symlink and link without a directory descriptor, also of 32-bit programs.
-var creatingCalls = map[string][]int{"amd64": {83, 133, 88, 86, 39, 14, 9}, "arm64": {39, 14, 83, 9}}
-
 // systemCall is the call in which a thread waits for a reply.
 type systemCall struct {
 	// isKnown is false if the daemon cannot see or may not trace the thread.
@@ -59,12 +56,6 @@ func parseSystemCall(text string) (call systemCall) {
 
 func (call systemCall) mayBeRename() bool {
 	return !call.isKnown || call.number == unix.SYS_RENAMEAT || call.number == unix.SYS_RENAMEAT2 || slices.Contains(renameCalls[runtime.GOARCH], call.number)
-}
-
-// isCreatingName reports whether the call is known to look its new name up in filename_create. The kernel does not repeat it after ESTALE from there.
-func (call systemCall) isCreatingName() bool {
-	nativeCalls := []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_BIND}
-	return call.isKnown && (slices.Contains(nativeCalls, call.number) || slices.Contains(creatingCalls[runtime.GOARCH], call.number))
 }
 
 // readRenameNames returns the last components of the paths of a rename. isRead is false for another call or unreadable memory.
