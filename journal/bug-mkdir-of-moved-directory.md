@@ -10,3 +10,4 @@
   A create below a nested mount then landed in the volume.
 - Not tried: applying the rule only to the last component, read from the caller's memory.
 - Tests: `mount/mkdir_of_moved_directory_is_stale`, expected to fail. `mkdir_of_moved_directory_detaches_mount` and `create_below_moved_directory_bypasses_mount` fail with the attempts.
+  Without them, the latter still [fails now and then](bug-creates-split-moved-directory.md).
