@@ -23,9 +23,9 @@ type pinnedFile struct {
 	recalled chan struct{}
 }
 
-func (c *testClient) openPinned(name string) *pinnedFile {
+func (c *testClient) openPinned() *pinnedFile {
 	c.t.Helper()
-	file := &pinnedFile{File: c.open(name, os.O_RDWR), recalled: make(chan struct{})}
+	file := &pinnedFile{File: c.open("file", os.O_RDWR), recalled: make(chan struct{})}
 	var err error
 	file.pin, err = c.Inodes().PinWriteLease(c.t.Context(), file.Handle().Inode(), func() { close(file.recalled) })
 	require.NoError(c.t, err)
@@ -42,7 +42,7 @@ func TestPinThatWaitsForAWriteSurvivesAMove(t *testing.T) {
 					cluster.Kill("west")
 				}
 				holder.save("file", nil)
-				mapped := holder.openPinned("file")
+				mapped := holder.openPinned()
 				if move == "failback" {
 					cluster.Start("west")
 				} else {
@@ -69,7 +69,7 @@ func runWithExpiredPin(t *testing.T, test func(t *testing.T, mapped *pinnedFile,
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		holder, competitor := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
 		holder.save("file", nil)
-		mapped := holder.openPinned("file")
+		mapped := holder.openPinned()
 		defer mapped.pin.Release()
 		cluster.Partition(holder.host.Name)
 		require.NoError(t, competitor.Inodes().RecallWriters(t.Context(), mapped.Handle().Inode()))
@@ -127,7 +127,7 @@ func TestAppendBehindAnUnansweredUploadSurvivesAFailover(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		holder, competitor := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
 		holder.save("file", nil)
-		file, competing, data := holder.openPinned("file"), competitor.open("file", os.O_WRONLY), generateData("file", 100_000)
+		file, competing, data := holder.openPinned(), competitor.open("file", os.O_WRONLY), generateData("file", 100_000)
 		writeAll(t, file.File, data)
 		cluster.Kill("west")
 		<-file.recalled
@@ -160,7 +160,7 @@ func TestPinUsesNoLeaseThatExpiredDuringItsRegistration(t *testing.T) {
 			competitor.appendRecord("file", "saved")
 			cluster.Heal("all")
 		})
-		mapped := holder.openPinned("file")
+		mapped := holder.openPinned()
 		calls.Wait()
 		require.NoError(t, mapped.Handle().WritePinned(t.Context(), mapped.pin, []byte("S"), 0))
 		mapped.pin.Release()
@@ -175,7 +175,7 @@ func TestPinThatWaitsForAWriteSurvivesAReturnToItsReplica(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		holder, competitor := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
 		holder.save("file", nil)
-		mapped := holder.openPinned("file")
+		mapped := holder.openPinned()
 		require.NoError(t, cluster.Network.Delay("west-node-0>"+holder.host.Name, 2*time.Second))
 		<-mapped.recalled
 		cluster.Heal("all")
