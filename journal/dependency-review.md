@@ -166,7 +166,7 @@ Promise 7 now ends where one request does, and `short_appends` keeps the case.
 | A missing access mode, unsupported mount options and `mutable_parameters` were accepted until the mount. | `INVALID_ARGUMENT` |
 | An error repeated the value of a mount option, which may be secret. | It names the key. |
 | `ENOENT` in the middle of a deletion counted as success (no test). | It fails, and the retry continues. |
-| `CSI_ENDPOINT` was ignored (no test). | It is the default of `--endpoint`. |
+| `CSI_ENDPOINT` was ignored (`TestCSIEndpointDefaultsToTheEnvironment`). | It is the default of `--endpoint`. |
 
 `checkRefusals` tests the first four. Two departures remain. A single-node volume can be published twice, which pods that share a claim on
 one node need. And one name under two `parent` parameters gives two volumes, because nothing indexes names.
