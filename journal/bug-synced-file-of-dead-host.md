@@ -9,7 +9,7 @@
   A first attempt was dropped because it doubled the time of a database commit and did nothing for mappings. Neither is a reason to keep a false error.
 - **Open.** A store to a mapping needs no request, so the cluster sees the same messages whether or not one followed the last `msync`. A mapped file must stay registered:
   without the refusal, [a torn upload takes an absent name](bug-torn-upload-takes-absent-name.md). An append-only registration also outlives `fsync`, so such a file can take an absent name but replaces none.
-- **Tests.** `mount/synced_file_of_dead_host_cannot_be_renamed`, `TestSyncedFileOfACutOffWriterGainsAnyName`, `TestLoopOfSyncsStarvesNoWrite`; `mount/mapped_file_of_dead_host_cannot_be_renamed`, expected to fail.
+- **Tests.** `mount/synced_file_of_dead_host_cannot_be_renamed`, `TestSyncedFileOfACutOffWriterGainsAnyName`, `TestLoopOfSyncsStarvesNoWrite`; `mount/mapped_file_of_dead_host_cannot_be_renamed` and `mount/appended_file_of_dead_host_replaces_none`, expected to fail.
   Tests that buffered a write after an `fsync` without reaching the cluster now register first. A later independent test found that `leads/lock_passes_without_holders_writes` had been missed, and passed without reaching its unlock; that is now an error.
 - **Cost (measured).** The first write after an `fsync` takes a round trip. The median `pwrite` and `fsync` from europe rose from 79–81 ms to 153–156 ms (three alternating runs of 30 on a busy dev cluster).
   By reasoning, that write also waits for an `fsync` that is still running, a `close` after `fsync` saves a round trip, and appends are unchanged.
