@@ -95,6 +95,20 @@ func (t *transfer) canUpdate(current, source *entry) bool {
 // copyAttributes gives the inode of current the attributes of a copy of source. It sets the time last.
 func (t *transfer) copyAttributes(ctx context.Context, source, current *entry) error {
 	expected := t.getExpected(source)
+	var change client.AttributeChange
+	if current.UID != expected.UID {
+		change.UID = &expected.UID
+	}
+	if current.GID != expected.GID && expected.GID != anyID {
+		change.GID = &expected.GID
+	}
+	// Linux removes capabilities at a change of the owner, so that comes first.
+	if !hasOwner(current, expected) && expected.Xattrs[posix.CapabilityXattr] != nil {
+		if err := current.parent.setAttributes(ctx, current, change); err != nil {
+			return err
+		}
+		change = client.AttributeChange{}
+	}
 	for name := range t.filterXattrs(current.Xattrs) {
 		if _, isExpected := expected.Xattrs[name]; !isExpected {
 			if err := current.parent.removeXattr(ctx, current, name); err != nil {
@@ -109,13 +123,7 @@ func (t *transfer) copyAttributes(ctx context.Context, source, current *entry) e
 			}
 		}
 	}
-	change := client.AttributeChange{Mode: new(expected.Mode & permissionBits), AccessTime: &expected.AccessTime, ModifyTime: &expected.ModifyTime}
-	if current.UID != expected.UID {
-		change.UID = &expected.UID
-	}
-	if current.GID != expected.GID && expected.GID != anyID {
-		change.GID = &expected.GID
-	}
+	change.Mode, change.AccessTime, change.ModifyTime = new(expected.Mode&permissionBits), &expected.AccessTime, &expected.ModifyTime
 	return current.parent.setAttributes(ctx, current, change)
 }
 
