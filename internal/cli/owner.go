@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -190,6 +192,8 @@ func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, i
 			err = fmt.Errorf("%q is in a mount of cluster %s, but %s is of cluster %s", path, location.ClusterID, configPath, configured.Cluster.ID)
 		}
 		return configPath, location.Inode, err
+	case !isOutsideMounts(mountErr):
+		return "", 0, mountErr
 	}
 	connection, err := connectInRegion(ctx, configPath, "", "kivo owner")
 	if err != nil {
@@ -197,6 +201,11 @@ func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, i
 	}
 	attributes, err := connection.Resolve(ctx, path)
 	return configPath, attributes.Inode, errors.Join(err, connection.Close(ctx))
+}
+
+// isOutsideMounts reports whether err of [mount.GetLocation] allows the path to be resolved from the root of the volume.
+func isOutsideMounts(err error) bool {
+	return errors.Is(err, mount.ErrNotMounted) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR)
 }
 
 func printOwner(command *cobra.Command, report ownerReport, regions []string) error {

@@ -45,13 +45,18 @@ type Location struct {
 	Inode     client.Inode `json:"inode"`
 }
 
-// GetLocation asks the mount that contains path. It fails if path is not inside a mount.
+// ErrNotMounted means that the file system of a path has answered that it has no location.
+var ErrNotMounted = errors.New("not inside a Kivo mount")
+
+// GetLocation asks the mount that contains path. After an error other than [ErrNotMounted], path may still be inside a mount.
 func GetLocation(path string) (Location, error) {
 	var location Location
 	value := make([]byte, maxLocationSize)
 	size, err := unix.Getxattr(path, locationAttribute, value)
-	if err != nil {
-		return location, fmt.Errorf("not inside a Kivo mount: %w", &fs.PathError{Op: "getxattr", Path: path, Err: err})
+	if errors.Is(err, unix.ENOTSUP) || errors.Is(err, unix.ENODATA) {
+		return location, ErrNotMounted
+	} else if err != nil {
+		return location, fmt.Errorf("identify the mount: %w", err)
 	}
 	return location, json.Unmarshal(value[:size], &location)
 }

@@ -186,12 +186,23 @@ func (t *transfer) checkTypeChange(ctx context.Context, source operand, existing
 	case existing.getType() == syscall.S_IFLNK && existing == destination.entry && t.command == commandCopy && !t.IsExactDestination:
 		return errors.New("the destination is a symbolic link: name its target, or add -T to replace the link")
 	case source.entry.getType() == syscall.S_IFLNK:
-		// A link that cannot be followed does not lead to existing.
-		if followed, _ := t.followSymlinks(ctx, source); followed != nil && followed.id == existing.id {
+		followed, err := t.followSymlinks(ctx, source)
+		if followed != nil && followed.id == existing.id {
 			return errors.New("the source is a symbolic link to the destination, whose data would be lost")
 		}
+		return ignoreUnresolvable(err)
 	}
 	return nil
+}
+
+// ignoreUnresolvable returns nil if err proves that a path leads to no inode for this user. Any other error leaves its target unknown.
+func ignoreUnresolvable(err error) error {
+	for _, errno := range []syscall.Errno{syscall.ENOENT, syscall.ENOTDIR, syscall.ELOOP, syscall.ENAMETOOLONG, syscall.EACCES} {
+		if errors.Is(err, errno) {
+			return nil
+		}
+	}
+	return err
 }
 
 // checkDeletion precedes the synchronization of two existing directories that deletes extras.
@@ -207,12 +218,11 @@ func (t *transfer) checkDeletion(ctx context.Context, source, destination operan
 		return nil
 	}
 	// Without a trailing slash, rsync would synchronize that subdirectory, and delete nothing beside it.
-	hasSubdirectory := func(parent operand) bool {
-		_, err := t.openPath(ctx, displayPath(parent.path).getPath(source.name), false)
-		return err == nil
+	nested := displayPath(destination.path).getPath(source.name)
+	if _, err := t.openPath(ctx, nested, false); err != nil {
+		return ignoreUnresolvable(err)
 	}
-	if hasSubdirectory(destination) && !hasSubdirectory(source) {
-		nested := displayPath(destination.path).getPath(source.name)
+	if _, err := t.openPath(ctx, displayPath(source.path).getPath(source.name), false); err != nil {
 		return fmt.Errorf("--delete would remove %q: name that as the destination, or end the source with a slash to confirm", nested)
 	}
 	return nil

@@ -2,16 +2,19 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // descriptor is an O_PATH descriptor.
@@ -55,8 +58,20 @@ func openLocalDirectory(parent *localDirectory, name string, flags int) (*localD
 		opened.id.fileSystem, opened.isInVolume = parent.id.fileSystem, parent.isInVolume
 	} else if location, err := mount.GetLocation(opened.getProcPath()); err == nil {
 		opened.id.fileSystem, opened.isInVolume = location.ClusterID, true
+	} else if !errors.Is(err, mount.ErrNotMounted) && !opened.hasOtherFileSystemType() {
+		// The checks for nested and identical operands compare IDs, so an inode of a volume must never get a local one.
+		opened.close()
+		return nil, opened.wrapError("open", selfName, err)
 	}
 	return opened, nil
+}
+
+// hasOtherFileSystemType reports whether the mount table proves that d is outside a Kivo mount.
+func (d *localDirectory) hasOtherFileSystemType() bool {
+	mounts, err := mountinfo.GetMounts(nil)
+	return err == nil && slices.ContainsFunc(mounts, func(info *mountinfo.Info) bool {
+		return uint64(info.ID) == d.mountID && info.FSType != supervisor.FileSystemType
+	})
 }
 
 func (d *localDirectory) getID() fileID     { return d.id }
@@ -71,6 +86,8 @@ func (d *localDirectory) listAncestors(ctx context.Context) ([]fileID, error) {
 	parent, parentErr := openLocalDirectory(d, "..", 0)
 	if parentErr == nil {
 		defer parent.close()
+	} else if !errors.Is(parentErr, os.ErrPermission) {
+		return nil, parentErr
 	}
 	isTop := parentErr != nil || parent.id == d.id && parent.mountID == d.mountID
 	if d.isInVolume && (d.isRoot || isTop) {
