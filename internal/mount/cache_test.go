@@ -92,6 +92,10 @@ func (kernel *fakeKernel) ProbeSharedLock(target supervisor.Target) error {
 	return kernel.record(false, "probe %d", target.NodeID)
 }
 
+func (kernel *fakeKernel) CheckDirectoryPath(nodeID, _ uint64, _ string) error {
+	return kernel.record(false, "check path %d", nodeID)
+}
+
 func (*fakeKernel) CheckNode(uint64) error { return nil }
 
 func (kernel *fakeKernel) DropPages(nodeID uint64) error {

@@ -25,6 +25,10 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	if _, isClaimed := tree.claimPosition(directory, name); isClaimed {
 		return directory, nil
 	}
+	handler.confirmMovesByPath(directory)
+	if _, isClaimed := tree.claimPosition(directory, name); isClaimed {
+		return directory, nil
+	}
 	call := readSystemCall(threadID)
 	// This precedes isRevalidation, whose notification can keep waiting for the lock.
 	mayMove := !call.mayBeRename() || !call.isKnown && (isSupervisorThread(threadID) || handler.excludesRenames(name.Directory))
@@ -63,6 +67,23 @@ func (handler *handler) checkOtherNodes(directory, identity client.Inode) error 
 	}
 	handler.aliases.retireAlias(identity)
 	return syscall.ESTALE
+}
+
+// confirmMovesByPath precedes a decision about directory. A completed move that counted as failed would cost its directory,
+// or the next one that its thread moves, its node. watchMove alone cannot prevent that, because it needs the lock of the new parent.
+func (fileSystem *fileSystem) confirmMovesByPath(directory client.Inode) {
+	// A check needs the attributes of the root, whose shard may have stopped.
+	const pathCheckTimeout = time.Second
+	cache, checked := fileSystem.cache, make(chan struct{})
+	go func() {
+		defer close(checked)
+		for moved, name := range fileSystem.tree.listUnconfirmedMoves(directory) {
+			if cache.kernel.CheckDirectoryPath(cache.getNodeID(moved), cache.getNodeID(name.Directory), name.Name) == nil {
+				fileSystem.tree.confirmMove(moved, name)
+			}
+		}
+	}()
+	wait.UntilClosed(checked, pathCheckTimeout)
 }
 
 // watchMove confirms the move of directory once the kernel has an entry for name.

@@ -27,8 +27,8 @@ type directoryTree struct {
 	byName map[client.Name][]client.Inode
 	// mutationCounts counts the requests in progress that hold the lock of each directory.
 	mutationCounts map[client.Inode]int
-	// attemptTimes holds, by thread, the start of a move that is not known to have succeeded. All threads outside the PID namespace are 0.
-	attemptTimes map[uint32]time.Time
+	// attempts holds, by thread, a move that is not known to have succeeded. All threads outside the PID namespace are 0.
+	attempts map[uint32]moveAttempt
 	// The other fields only predict whether a move succeeds.
 
 	// renameCount counts the requests in progress that hold the kernel's rename lock.
@@ -53,7 +53,7 @@ type position struct {
 }
 
 func newDirectoryTree(shared *supervisor.HandleTable) *directoryTree {
-	tree := &directoryTree{shared: shared, byName: make(map[client.Name][]client.Inode), mutationCounts: make(map[client.Inode]int), attemptTimes: make(map[uint32]time.Time)}
+	tree := &directoryTree{shared: shared, byName: make(map[client.Name][]client.Inode), mutationCounts: make(map[client.Inode]int), attempts: make(map[uint32]moveAttempt)}
 	onRemove := func(directory client.Inode, removed *position) {
 		tree.setNameLocked(directory, removed, client.Name{})
 		close(removed.forgotten)

@@ -47,6 +47,11 @@ type moveRequest struct {
 	mayBeRename     bool
 }
 
+type moveAttempt struct {
+	directory client.Inode
+	startTime time.Time
+}
+
 // beginMove counts a reply that makes the kernel move a directory, unless the move would probably fail or the
 // caller may have no retry left. It waits up to directoryLockTimeout for renames and for the caller's previous move.
 func (tree *directoryTree) beginMove(request moveRequest) bool {
@@ -69,9 +74,9 @@ func (tree *directoryTree) tryBeginMove(request moveRequest, now time.Time) (isB
 	if request.mayBeRename && now.Sub(tree.renameTime) < mutationQuietTime {
 		return false, false
 	}
-	maps.DeleteFunc(tree.attemptTimes, func(_ uint32, attemptTime time.Time) bool { return now.Sub(attemptTime) > renameRetryTimeout })
-	if attemptTime, isUnconfirmed := tree.attemptTimes[request.threadID]; isUnconfirmed {
-		return false, now.Sub(attemptTime) < directoryLockTimeout
+	maps.DeleteFunc(tree.attempts, func(_ uint32, attempt moveAttempt) bool { return now.Sub(attempt.startTime) > renameRetryTimeout })
+	if attempt, isUnconfirmed := tree.attempts[request.threadID]; isUnconfirmed {
+		return false, now.Sub(attempt.startTime) < directoryLockTimeout
 	}
 	if tree.renameCount > 0 || tree.mutationCounts[known.name.Directory] > 0 {
 		return false, true
@@ -84,7 +89,7 @@ func (tree *directoryTree) tryBeginMove(request moveRequest, now time.Time) (isB
 	tree.setNameLocked(directory, known, name)
 	known.isMoving, known.isUncertain, known.moverID = true, true, request.threadID
 	known.lookupCount++
-	tree.attemptTimes[request.threadID] = now
+	tree.attempts[request.threadID] = moveAttempt{directory, now}
 	return true, false
 }
 
@@ -97,13 +102,30 @@ func (tree *directoryTree) countRevalidation(directory client.Inode) {
 	}
 }
 
-// confirmMove is called when the kernel has an entry for name, and no reply has resolved name differently.
+// listUnconfirmedMoves returns the targets of the unconfirmed moves of directory and of each thread, by directory.
+func (tree *directoryTree) listUnconfirmedMoves(directory client.Inode) map[client.Inode]client.Name {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
+	targets := make(map[client.Inode]client.Name)
+	addTarget := func(moved client.Inode) {
+		if known, isKnown := tree.positions.Peek(moved); isKnown && known.isMoving {
+			targets[moved] = known.name
+		}
+	}
+	addTarget(directory)
+	for _, attempt := range tree.attempts {
+		addTarget(attempt.directory)
+	}
+	return targets
+}
+
+// confirmMove is called when the kernel has directory at name.
 func (tree *directoryTree) confirmMove(directory client.Inode, name client.Name) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if known, isKnown := tree.positions.Get(directory); isKnown && known.isMoving && known.name == name {
 		known.isMoving, known.isUncertain = false, false
-		delete(tree.attemptTimes, known.moverID)
+		delete(tree.attempts, known.moverID)
 		tree.shared.SetParentHint(uint64(directory), uint64(name.Directory))
 	}
 }

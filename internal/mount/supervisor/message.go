@@ -45,6 +45,8 @@ const (
 	kindProbeSharedLock
 	kindResumeProbes
 	kindReadPermissions
+	// The daemon asks whether a directory has the name in text below ParentID.
+	kindCheckDirectoryPath
 	// The daemon passes a socket for the write-backs of an inode.
 	kindServeWriteBacks
 	// The supervisor has completed the notification with the same ID.
@@ -65,6 +67,7 @@ type messageHeader struct {
 	Errno    uint32
 	ID       uint64
 	NodeID   uint64
+	ParentID uint64
 	ThreadID uint32
 	Offset   uint64
 	Size     uint64

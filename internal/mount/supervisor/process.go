@@ -33,6 +33,7 @@ type daemonProcess struct {
 	probeSlots      chan struct{}
 	writeBackSlots  chan struct{}
 	resumeSlots     chan struct{}
+	pathSlots       chan struct{}
 	// ready and exited each deliver one value.
 	ready  chan struct{}
 	exited chan error
@@ -78,6 +79,7 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 		probeSlots:      make(chan struct{}, maxBlockedNotifications),
 		writeBackSlots:  make(chan struct{}, maxBlockedNotifications),
 		resumeSlots:     make(chan struct{}, maxBlockedNotifications),
+		pathSlots:       make(chan struct{}, maxBlockedNotifications),
 		ready:           make(chan struct{}, 1),
 		exited:          make(chan error, 1),
 	}
@@ -125,6 +127,10 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runInodeCall(request, daemon.resumeSlots, resumeProbes)
 		case kindReadPermissions:
 			go daemon.sendPermissions(request)
+		case kindCheckDirectoryPath:
+			go daemon.runNotification(request.ID, daemon.pathSlots, func() error {
+				return daemon.supervisor.mount.checkDirectoryPath(request.NodeID, request.ParentID, request.text)
+			})
 		case kindServeWriteBacks:
 			for _, socket := range request.descriptors {
 				go daemon.serveWriteBacks(request.getTarget(), socket)
