@@ -4,12 +4,17 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"regexp"
 	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/process/wait"
 )
+
+// newNameStack matches the kernel stack of mkdir, mknod, symlink, link or bind in the lookup of a new name that has no entry.
+// A path walk calls fuse_lookup from other functions.
+var newNameStack = regexp.MustCompile(` fuse_lookup\b.*\n.* lookup_one_qstr_excl(?s:.*) filename_create\b`)
 
 // chooseDirectoryNode lets the kernel move the directory of entry to name if that is likely to succeed, and returns an alias otherwise.
 // A failed move costs the caller the kernel's one retry.
@@ -30,6 +35,10 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		return directory, nil
 	}
 	call := readSystemCall(threadID)
+	if call.isKnown && newNameStack.MatchString(readThreadFile(threadID, "stack")) {
+		// The kernel would not repeat this call after a failed move, and any node would make it fail with EEXIST.
+		return 0, syscall.EEXIST
+	}
 	// This precedes isRevalidation, whose notification can keep waiting for the lock.
 	mayMove := !call.mayBeRename() || !call.isKnown && (isSupervisorThread(threadID) || handler.excludesRenames(name.Directory))
 	if handler.isRevalidation(name) {
