@@ -1,8 +1,20 @@
-# Creates in its new parent give a moved directory a second node (open)
+# Creates in its new parent gave a moved directory a second node
 
 - Found by: an independent test of the fixes for renames.
-- Symptom: `getcwd` in the moved directory fails with `ENOENT`, and opening it with `ESTALE` while it is locked. 4f320e9 granted a second `flock` instead.
-  In 4 of 55 runs, most on a loaded machine, the script for a create below a nested mount failed too; the same cause is inferred.
-- Cause (by reading): `probeEntry` times out behind the creates, so the [move](bug-moved-directory.md) is never confirmed, and a later lookup gets a second node.
-- No fix was attempted.
-- Tests: `mount/creates_split_moved_directory` and `mount/create_below_moved_directory_bypasses_mount`. Both are races, and expected to fail.
+- Symptom: `getcwd` in the moved directory failed with `ENOENT`, opening it failed with `ESTALE` while it was locked, and its new path
+  bypassed the mounts below it. 4f320e9 granted a second `flock` instead of the `ESTALE`.
+- Cause: only a notification that needs the lock of the new parent could confirm a [move](bug-moved-directory.md). It timed out behind the creates,
+  so a completed move counted as failed. That directory, and the next ones that its thread looked up, got second nodes.
+- Fix: before the daemon decides on a node, the supervisor reads the kernel's path of each directory with an unconfirmed move, through
+  its file handle. That takes no directory lock.
+- Tests: `mount/creates_split_moved_directory`, `create_below_moved_directory_bypasses_mount` and `consecutive_moves_bypass_mounts`.
+- Cost (reasoned): one call of the supervisor per unconfirmed move, in the lookup of a moved directory; up to 1 s if the root's shard has stopped.
+  If the new parent has taken the old one's path, a failed move counts as completed. The retry then tries it again, and can fail with `ESTALE`.
+
+## Left open
+
+Neither has had an attempt.
+
+- `open_by_handle_at` needs `CAP_DAC_READ_SEARCH`, and a walk of the path would itself move the node (`mount/moves_bypass_mounts_without_capability`).
+- A hidden caller's lookup in a busy parent may be that of a rename, which holds the lock that the move needs. It starts no move
+  (`mount/hidden_moves_bypass_mounts`).

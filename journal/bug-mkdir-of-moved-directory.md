@@ -1,4 +1,4 @@
-# `mkdir` of a moved directory fails with ESTALE (open)
+# `mkdir` of a moved directory failed with ESTALE
 
 - Found by: an independent test of histories.
 - Symptom: after another mount had moved an open directory, `mkdir` of its new path gave `ESTALE` instead of `EEXIST` in 8 of about 600 calls, beside unrelated renames. 4f320e9 did not.
@@ -8,6 +8,11 @@
   That ended the errors, but an independent test found that it evicted the old entry, and so detached the mounts below it.
 - Failed attempt (8b80b9b, undone): the same without the eviction. Another independent test found that a busy directory gave such a node to inner components too.
   A create below a nested mount then landed in the volume.
-- Not tried: applying the rule only to the last component, read from the caller's memory.
-- Tests: `mount/mkdir_of_moved_directory_is_stale`, expected to fail. `mkdir_of_moved_directory_detaches_mount` and `create_below_moved_directory_bypasses_mount` fail with the attempts.
-  Without them, the latter still [fails now and then](bug-creates-split-moved-directory.md).
+- Fix: the caller's kernel stack tells the lookup of the new name from a path walk and from a revalidation. The daemon answers that lookup
+  with `EEXIST` and no node, so the kernel moves and evicts nothing.
+- Rejected by reasoning: comparing the name with the last component in the caller's memory. An inner component or a symbolic link can have the same name.
+- Tests: `mount/mkdir_of_moved_directory_is_stale`, which had 8 errors in 639 calls. `mkdir_of_moved_directory_detaches_mount` and
+  `create_below_moved_directory_bypasses_mount` fail with the attempts.
+- Cost (reasoned): one read in `/proc` per lookup of a moved directory. Such a `mkdir` does not update `getcwd`; another lookup of the new path does.
+- Left open: only a daemon with `CAP_SYS_ADMIN` in the initial user namespace can read the stack (`mount/mkdir_of_moved_directory_is_stale_in_user_namespace`).
+  The stack was checked on Linux 7.3; a kernel with other frames behaves as before.
