@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -104,6 +105,24 @@ func combineReadFailures(failures []error) error {
 // LocateChunks returns for each reference the regions whose assigned node has a
 // copy that is not known to be damaged. A node that does not answer counts as having none.
 func (client *Client) LocateChunks(ctx context.Context, references []*metapb.ChunkReference) ([]volume.RegionSet, error) {
+	return client.findCopies(ctx, references, copyQuery{chunkpb.Chunks_Locate_FullMethodName, math.MaxInt})
+}
+
+// VerifyChunks is LocateChunks, but each node reads its copies and compares their checksums. It needs a node's certificate.
+func (client *Client) VerifyChunks(ctx context.Context, references []*metapb.ChunkReference) ([]volume.RegionSet, error) {
+	return client.findCopies(ctx, references, copyQuery{chunkpb.Replication_Verify_FullMethodName, maxVerificationSize})
+}
+
+// A call of Verify must end within chunk.TransferTimeout. It covers about maxVerificationSize bytes, and each chunk counts as at least minChunkWeight.
+const maxVerificationSize, minChunkWeight = 64 << 20, 64 << 10
+
+// copyQuery is a gRPC method that returns a LocateReply, and the total size of the chunks at which a request is full.
+type copyQuery struct {
+	method    string
+	batchSize int
+}
+
+func (client *Client) findCopies(ctx context.Context, references []*metapb.ChunkReference, query copyQuery) ([]volume.RegionSet, error) {
 	clusterMap := client.config.ClusterMap()
 	var indexes [volume.RegionCount]map[volume.NodeID][]int
 	var isPresent [volume.RegionCount][]bool
@@ -122,7 +141,7 @@ func (client *Client) LocateChunks(ctx context.Context, references []*metapb.Chu
 	var requests errgroup.Group
 	for region := range indexes {
 		for node, nodeIndexes := range indexes[region] {
-			requests.Go(func() error { return client.locateOnNode(ctx, node, references, nodeIndexes, isPresent[region]) })
+			requests.Go(func() error { return client.locateOnNode(ctx, node, query, references, nodeIndexes, isPresent[region]) })
 		}
 	}
 	if err := errors.Join(requests.Wait(), context.Cause(ctx)); err != nil {
@@ -141,15 +160,19 @@ func (client *Client) LocateChunks(ctx context.Context, references []*metapb.Chu
 
 // locateOnNode sets isPresent at each of indexes whose reference node has.
 func (client *Client) locateOnNode(
-	ctx context.Context, node volume.NodeID, references []*metapb.ChunkReference, indexes []int, isPresent []bool,
+	ctx context.Context, node volume.NodeID, query copyQuery, references []*metapb.ChunkReference, indexes []int, isPresent []bool,
 ) error {
-	for batch := range slices.Chunk(indexes, chunk.MaxBatchCount) {
+	for len(indexes) > 0 {
 		request := &chunkpb.ReferenceList{}
-		for _, index := range batch {
-			request.References = append(request.References, references[index])
+		for size := 0; size < query.batchSize && len(request.References) < min(len(indexes), chunk.MaxBatchCount); {
+			reference := references[indexes[len(request.References)]]
+			request.References, size = append(request.References, reference), size+max(int(reference.GetSize()), minChunkWeight)
 		}
+		batch := indexes[:len(request.References)]
+		indexes = indexes[len(batch):]
 		err := client.CallNode(ctx, node, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-			reply, err := chunkpb.NewChunksClient(connection).Locate(ctx, request)
+			reply := &chunkpb.LocateReply{}
+			err := connection.Invoke(ctx, query.method, request, reply)
 			for position := range min(len(batch), len(reply.GetIsPresent())) {
 				isPresent[batch[position]] = reply.IsPresent[position]
 			}

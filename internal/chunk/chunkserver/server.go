@@ -200,7 +200,12 @@ func (server *Server) ReadChunk(ctx context.Context, reference *metapb.ChunkRefe
 	return server.client.Read(ctx, reference, offset, length)
 }
 
-// LocateChunks returns for each reference the regions that have an intact copy.
+// LocateChunks returns for each reference the regions that have a copy that is not known to be damaged.
 func (server *Server) LocateChunks(ctx context.Context, references []*metapb.ChunkReference) ([]volume.RegionSet, error) {
 	return server.client.LocateChunks(ctx, references)
+}
+
+// VerifyChunks returns for each reference the regions whose copy matches its checksums.
+func (server *Server) VerifyChunks(ctx context.Context, references []*metapb.ChunkReference) ([]volume.RegionSet, error) {
+	return server.client.VerifyChunks(ctx, references)
 }

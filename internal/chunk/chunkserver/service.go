@@ -3,6 +3,8 @@ package chunkserver
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunkstore"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
@@ -10,6 +12,9 @@ import (
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
+
+// verificationConcurrency bounds the concurrent disk reads of one Verify call.
+const verificationConcurrency = 4
 
 // serveCall runs a call on the replica and converts its error to a status.
 func serveCall[Reply any](server *Server, serve func(*replica) (Reply, error)) (Reply, error) {
@@ -110,6 +115,27 @@ func (service replicationService) Delete(ctx context.Context, request *chunkpb.R
 			err = replica.store.Sync()
 		}
 		return &chunkpb.DeleteReply{}, err
+	})
+}
+
+func (service replicationService) Verify(ctx context.Context, request *chunkpb.ReferenceList) (*chunkpb.LocateReply, error) {
+	return serveDiskCall(service.server, disk.Reads, func(replica *replica) (*chunkpb.LocateReply, error) {
+		references, err := chunk.ParseReferences(request.References)
+		if err != nil {
+			return nil, err
+		}
+		reply := &chunkpb.LocateReply{IsPresent: make([]bool, len(references))}
+		reads, ctx := errgroup.WithContext(ctx)
+		reads.SetLimit(verificationConcurrency)
+		for index, reference := range references {
+			reads.Go(func() (err error) {
+				if err = context.Cause(ctx); err == nil {
+					reply.IsPresent[index], err = replica.store.VerifyChunk(reference)
+				}
+				return err
+			})
+		}
+		return reply, reads.Wait()
 	})
 }
 

@@ -205,13 +205,19 @@ func (store *Store) Scrub(ctx context.Context, position uint64, limiter *rate.Li
 		if err := limiter.WaitN(ctx, max(found.reference.Size, chunk.BlockSize)); err != nil {
 			return err
 		}
-		buffer, err := store.readSpan(found.reference, found.reference.FullSpan(), sourceDisk)
-		if err != nil {
-			return ignoreLostRecord(err)
-		}
-		buffer.Free()
-		return nil
+		_, err := store.VerifyChunk(found.reference)
+		return err
 	})
+}
+
+// VerifyChunk reports whether the disk has a copy that matches the checksums of reference. It marks a copy that does not as damaged.
+func (store *Store) VerifyChunk(reference chunk.Reference) (isIntact bool, _ error) {
+	buffer, err := store.readSpan(reference, reference.FullSpan(), sourceDisk)
+	if err != nil {
+		return false, ignoreLostRecord(err)
+	}
+	buffer.Free()
+	return true, nil
 }
 
 // ignoreLostRecord returns nil if err says that a chunk was deleted or is marked damaged.

@@ -43,7 +43,7 @@ func (node *Node) findIncompleteGroups(ctx context.Context, groups map[uint32]vo
 	for _, shard := range node.ClusterMap.Get().Shards {
 		replicas = append(replicas, fsckpb.NewInspectionClient(node.Pool.Get(volume.NodeID(shard.Nodes[node.Region]), transport.ClassMetadata)))
 	}
-	return fsck.FindIncompleteGroups(ctx, auditSource{node}, replicas, groups)
+	return fsck.FindIncompleteGroups(ctx, verifyingSource{auditSource{node}}, replicas, groups)
 }
 
 // auditSource implements fsck.ChunkSource.
@@ -55,4 +55,11 @@ func (source auditSource) Probe(ctx context.Context, request *fsckpb.ProbeReques
 
 func (source auditSource) LocateChunks(ctx context.Context, chunks []*metapb.ChunkReference) ([]volume.RegionSet, error) {
 	return source.node.chunks.LocateChunks(ctx, chunks)
+}
+
+// verifyingSource is an auditSource that counts a copy only if it matches its checksums. The scrub can take days to find damage.
+type verifyingSource struct{ auditSource }
+
+func (source verifyingSource) LocateChunks(ctx context.Context, chunks []*metapb.ChunkReference) ([]volume.RegionSet, error) {
+	return source.node.chunks.VerifyChunks(ctx, chunks)
 }

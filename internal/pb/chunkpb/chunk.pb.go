@@ -1531,12 +1531,13 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x06Upload\x12\x19.kivo.chunk.TransferBatch\x1a\x1b.kivo.chunk.TransferResults(\x010\x01\x12B\n" +
 	"\x04Read\x12\x19.kivo.chunk.TransferBatch\x1a\x1b.kivo.chunk.TransferResults(\x010\x01\x12<\n" +
 	"\x06Locate\x12\x19.kivo.chunk.ReferenceList\x1a\x17.kivo.chunk.LocateReply\x12:\n" +
-	"\tGetHealth\x12\x19.kivo.chunk.HealthRequest\x1a\x12.kivo.chunk.Health2\x92\x03\n" +
+	"\tGetHealth\x12\x19.kivo.chunk.HealthRequest\x1a\x12.kivo.chunk.Health2\xd0\x03\n" +
 	"\vReplication\x12A\n" +
 	"\x03Put\x12\x19.kivo.chunk.TransferBatch\x1a\x1b.kivo.chunk.TransferResults(\x010\x01\x12<\n" +
 	"\x06Refuse\x12\x19.kivo.chunk.RefuseRequest\x1a\x17.kivo.chunk.RefuseReply\x12?\n" +
 	"\aRestore\x12\x1a.kivo.chunk.RestoreRequest\x1a\x18.kivo.chunk.RestoreReply\x12<\n" +
-	"\x06Delete\x12\x19.kivo.chunk.ReferenceList\x1a\x17.kivo.chunk.DeleteReply\x12C\n" +
+	"\x06Delete\x12\x19.kivo.chunk.ReferenceList\x1a\x17.kivo.chunk.DeleteReply\x12<\n" +
+	"\x06Verify\x12\x19.kivo.chunk.ReferenceList\x1a\x17.kivo.chunk.LocateReply\x12C\n" +
 	"\vListChanges\x12\x1a.kivo.chunk.ChangesRequest\x1a\x18.kivo.chunk.ChangesReply\x12>\n" +
 	"\tGetReport\x12\x19.kivo.chunk.ReportRequest\x1a\x16.kivo.chunk.NodeReportB,Z*github.com/kivane/kivo/internal/pb/chunkpbb\x06proto3"
 
@@ -1607,20 +1608,22 @@ var file_internal_pb_chunkpb_chunk_proto_depIdxs = []int32{
 	11, // 23: kivo.chunk.Replication.Refuse:input_type -> kivo.chunk.RefuseRequest
 	13, // 24: kivo.chunk.Replication.Restore:input_type -> kivo.chunk.RestoreRequest
 	4,  // 25: kivo.chunk.Replication.Delete:input_type -> kivo.chunk.ReferenceList
-	17, // 26: kivo.chunk.Replication.ListChanges:input_type -> kivo.chunk.ChangesRequest
-	9,  // 27: kivo.chunk.Replication.GetReport:input_type -> kivo.chunk.ReportRequest
-	2,  // 28: kivo.chunk.Chunks.Upload:output_type -> kivo.chunk.TransferResults
-	2,  // 29: kivo.chunk.Chunks.Read:output_type -> kivo.chunk.TransferResults
-	5,  // 30: kivo.chunk.Chunks.Locate:output_type -> kivo.chunk.LocateReply
-	7,  // 31: kivo.chunk.Chunks.GetHealth:output_type -> kivo.chunk.Health
-	2,  // 32: kivo.chunk.Replication.Put:output_type -> kivo.chunk.TransferResults
-	12, // 33: kivo.chunk.Replication.Refuse:output_type -> kivo.chunk.RefuseReply
-	14, // 34: kivo.chunk.Replication.Restore:output_type -> kivo.chunk.RestoreReply
-	15, // 35: kivo.chunk.Replication.Delete:output_type -> kivo.chunk.DeleteReply
-	19, // 36: kivo.chunk.Replication.ListChanges:output_type -> kivo.chunk.ChangesReply
-	10, // 37: kivo.chunk.Replication.GetReport:output_type -> kivo.chunk.NodeReport
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
+	4,  // 26: kivo.chunk.Replication.Verify:input_type -> kivo.chunk.ReferenceList
+	17, // 27: kivo.chunk.Replication.ListChanges:input_type -> kivo.chunk.ChangesRequest
+	9,  // 28: kivo.chunk.Replication.GetReport:input_type -> kivo.chunk.ReportRequest
+	2,  // 29: kivo.chunk.Chunks.Upload:output_type -> kivo.chunk.TransferResults
+	2,  // 30: kivo.chunk.Chunks.Read:output_type -> kivo.chunk.TransferResults
+	5,  // 31: kivo.chunk.Chunks.Locate:output_type -> kivo.chunk.LocateReply
+	7,  // 32: kivo.chunk.Chunks.GetHealth:output_type -> kivo.chunk.Health
+	2,  // 33: kivo.chunk.Replication.Put:output_type -> kivo.chunk.TransferResults
+	12, // 34: kivo.chunk.Replication.Refuse:output_type -> kivo.chunk.RefuseReply
+	14, // 35: kivo.chunk.Replication.Restore:output_type -> kivo.chunk.RestoreReply
+	15, // 36: kivo.chunk.Replication.Delete:output_type -> kivo.chunk.DeleteReply
+	5,  // 37: kivo.chunk.Replication.Verify:output_type -> kivo.chunk.LocateReply
+	19, // 38: kivo.chunk.Replication.ListChanges:output_type -> kivo.chunk.ChangesReply
+	10, // 39: kivo.chunk.Replication.GetReport:output_type -> kivo.chunk.NodeReport
+	29, // [29:40] is the sub-list for method output_type
+	18, // [18:29] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name

@@ -238,6 +238,7 @@ const (
 	Replication_Refuse_FullMethodName      = "/kivo.chunk.Replication/Refuse"
 	Replication_Restore_FullMethodName     = "/kivo.chunk.Replication/Restore"
 	Replication_Delete_FullMethodName      = "/kivo.chunk.Replication/Delete"
+	Replication_Verify_FullMethodName      = "/kivo.chunk.Replication/Verify"
 	Replication_ListChanges_FullMethodName = "/kivo.chunk.Replication/ListChanges"
 	Replication_GetReport_FullMethodName   = "/kivo.chunk.Replication/GetReport"
 )
@@ -254,6 +255,8 @@ type ReplicationClient interface {
 	// Restore makes the node fetch a chunk that it lacks, even a refused one.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreReply, error)
 	Delete(ctx context.Context, in *ReferenceList, opts ...grpc.CallOption) (*DeleteReply, error)
+	// Verify is Locate, but reads each copy from the disk and compares its checksums.
+	Verify(ctx context.Context, in *ReferenceList, opts ...grpc.CallOption) (*LocateReply, error)
 	ListChanges(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesReply, error)
 	GetReport(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*NodeReport, error)
 }
@@ -309,6 +312,16 @@ func (c *replicationClient) Delete(ctx context.Context, in *ReferenceList, opts 
 	return out, nil
 }
 
+func (c *replicationClient) Verify(ctx context.Context, in *ReferenceList, opts ...grpc.CallOption) (*LocateReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LocateReply)
+	err := c.cc.Invoke(ctx, Replication_Verify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicationClient) ListChanges(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ChangesReply)
@@ -341,6 +354,8 @@ type ReplicationServer interface {
 	// Restore makes the node fetch a chunk that it lacks, even a refused one.
 	Restore(context.Context, *RestoreRequest) (*RestoreReply, error)
 	Delete(context.Context, *ReferenceList) (*DeleteReply, error)
+	// Verify is Locate, but reads each copy from the disk and compares its checksums.
+	Verify(context.Context, *ReferenceList) (*LocateReply, error)
 	ListChanges(context.Context, *ChangesRequest) (*ChangesReply, error)
 	GetReport(context.Context, *ReportRequest) (*NodeReport, error)
 	mustEmbedUnimplementedReplicationServer()
@@ -364,6 +379,9 @@ func (UnimplementedReplicationServer) Restore(context.Context, *RestoreRequest) 
 }
 func (UnimplementedReplicationServer) Delete(context.Context, *ReferenceList) (*DeleteReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
+}
+func (UnimplementedReplicationServer) Verify(context.Context, *ReferenceList) (*LocateReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
 }
 func (UnimplementedReplicationServer) ListChanges(context.Context, *ChangesRequest) (*ChangesReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListChanges not implemented")
@@ -453,6 +471,24 @@ func _Replication_Delete_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replication_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReferenceList)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicationServer).Verify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replication_Verify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicationServer).Verify(ctx, req.(*ReferenceList))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replication_ListChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangesRequest)
 	if err := dec(in); err != nil {
@@ -507,6 +543,10 @@ var Replication_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Delete",
 			Handler:    _Replication_Delete_Handler,
+		},
+		{
+			MethodName: "Verify",
+			Handler:    _Replication_Verify_Handler,
 		},
 		{
 			MethodName: "ListChanges",

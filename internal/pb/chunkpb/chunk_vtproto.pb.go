@@ -49,12 +49,24 @@ func (m *TransferHeader) CloneVT() *TransferHeader {
 		return (*TransferHeader)(nil)
 	}
 	r := new(TransferHeader)
-	r.Reference = m.Reference.CloneVT()
-	r.Token = m.Token.CloneVT()
 	r.PlacementVersion = m.PlacementVersion
 	r.PaddingSize = m.PaddingSize
 	r.Offset = m.Offset
 	r.Length = m.Length
+	if rhs := m.Reference; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
+			r.Reference = vtpb.CloneVT()
+		} else {
+			r.Reference = proto.Clone(rhs).(*metapb.ChunkReference)
+		}
+	}
+	if rhs := m.Token; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
+			r.Token = vtpb.CloneVT()
+		} else {
+			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -119,7 +131,11 @@ func (m *ReferenceList) CloneVT() *ReferenceList {
 	if rhs := m.References; rhs != nil {
 		tmpContainer := make([]*metapb.ChunkReference, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *metapb.ChunkReference }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*metapb.ChunkReference)
+			}
 		}
 		r.References = tmpContainer
 	}
@@ -275,8 +291,14 @@ func (m *RefuseRequest) CloneVT() *RefuseRequest {
 		return (*RefuseRequest)(nil)
 	}
 	r := new(RefuseRequest)
-	r.Reference = m.Reference.CloneVT()
 	r.PlacementVersion = m.PlacementVersion
+	if rhs := m.Reference; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
+			r.Reference = vtpb.CloneVT()
+		} else {
+			r.Reference = proto.Clone(rhs).(*metapb.ChunkReference)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -311,8 +333,14 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 		return (*RestoreRequest)(nil)
 	}
 	r := new(RestoreRequest)
-	r.Reference = m.Reference.CloneVT()
 	r.SourceNode = m.SourceNode
+	if rhs := m.Reference; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
+			r.Reference = vtpb.CloneVT()
+		} else {
+			r.Reference = proto.Clone(rhs).(*metapb.ChunkReference)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -506,8 +534,14 @@ func (m *Change) CloneVT() *Change {
 		return (*Change)(nil)
 	}
 	r := new(Change)
-	r.Reference = m.Reference.CloneVT()
 	r.IsDeletion = m.IsDeletion
+	if rhs := m.Reference; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
+			r.Reference = vtpb.CloneVT()
+		} else {
+			r.Reference = proto.Clone(rhs).(*metapb.ChunkReference)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -615,22 +649,46 @@ func (m *TransferHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if m.Token != nil {
-		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Token).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Token)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.Reference != nil {
-		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Reference).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Reference)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -780,12 +838,24 @@ func (m *ReferenceList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.References) > 0 {
 		for iNdEx := len(m.References) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.References[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.References[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.References[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -1193,12 +1263,24 @@ func (m *RefuseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Reference != nil {
-		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Reference).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Reference)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1290,12 +1372,24 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Reference != nil {
-		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Reference).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Reference)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1812,12 +1906,24 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Reference != nil {
-		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Reference).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Reference)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1847,11 +1953,23 @@ func (m *TransferHeader) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Reference != nil {
-		l = m.Reference.SizeVT()
+		if size, ok := interface{}(m.Reference).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Reference)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Token != nil {
-		l = m.Token.SizeVT()
+		if size, ok := interface{}(m.Token).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Token)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PlacementVersion != 0 {
@@ -1923,7 +2041,13 @@ func (m *ReferenceList) SizeVT() (n int) {
 	_ = l
 	if len(m.References) > 0 {
 		for _, e := range m.References {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2068,7 +2192,13 @@ func (m *RefuseRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Reference != nil {
-		l = m.Reference.SizeVT()
+		if size, ok := interface{}(m.Reference).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Reference)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PlacementVersion != 0 {
@@ -2101,7 +2231,13 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Reference != nil {
-		l = m.Reference.SizeVT()
+		if size, ok := interface{}(m.Reference).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Reference)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SourceNode != 0 {
@@ -2289,7 +2425,13 @@ func (m *Change) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Reference != nil {
-		l = m.Reference.SizeVT()
+		if size, ok := interface{}(m.Reference).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Reference)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDeletion {
@@ -2461,8 +2603,16 @@ func (m *TransferHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Reference == nil {
 				m.Reference = &metapb.ChunkReference{}
 			}
-			if err := m.Reference.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Reference).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reference); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2497,8 +2647,16 @@ func (m *TransferHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Token).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -2936,8 +3094,16 @@ func (m *ReferenceList) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.References = append(m.References, &metapb.ChunkReference{})
-			if err := m.References[len(m.References)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.References[len(m.References)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.References[len(m.References)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -3974,8 +4140,16 @@ func (m *RefuseRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Reference == nil {
 				m.Reference = &metapb.ChunkReference{}
 			}
-			if err := m.Reference.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Reference).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reference); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -4177,8 +4351,16 @@ func (m *RestoreRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Reference == nil {
 				m.Reference = &metapb.ChunkReference{}
 			}
-			if err := m.Reference.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Reference).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reference); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -5354,8 +5536,16 @@ func (m *Change) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Reference == nil {
 				m.Reference = &metapb.ChunkReference{}
 			}
-			if err := m.Reference.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Reference).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reference); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
