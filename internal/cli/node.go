@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -113,6 +114,9 @@ func newNodeListCommand(global *globalOptions) *cobra.Command {
 	return command
 }
 
+// maxNodeIDGap keeps the IDs of clustermap.MaxNodeCount nodes within 31 bits.
+const maxNodeIDGap = 1 << 31 / clustermap.MaxNodeCount
+
 func newNodeAddCommand(global *globalOptions) *cobra.Command {
 	var settings config.Node
 	command := &cobra.Command{
@@ -138,9 +142,11 @@ share of the region's data.`,
 			}
 			node := client.NewNode(region, settings.Name, address)
 			// A restored map lacks the nodes that were added after the backup, whose certificates stay valid for their IDs.
+			// The cluster file may have been restored too, and only the random gap then avoids those IDs.
 			for _, member := range directory.Cluster.AddedNodes {
 				node.Id = max(node.Id, uint32(member.ID)+1)
 			}
+			node.Id += rand.Uint32N(maxNodeIDGap)
 			settings.Member = config.Member{ID: volume.NodeID(node.Id), Name: node.Name, Region: arguments[0], Address: address}
 			// The map comes first, so that a conflicting name cannot overwrite another node's files.
 			if err := client.AddNode(command.Context(), node); err != nil {
