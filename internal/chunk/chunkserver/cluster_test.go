@@ -43,6 +43,8 @@ const (
 type testCluster struct {
 	// isAllReferenced makes the shards contradict every deletion.
 	isAllReferenced atomic.Bool
+	// untrustedNode is the ID of a node with another history, or 0.
+	untrustedNode atomic.Uint32
 
 	t           *testing.T
 	directory   *provision.Directory
@@ -132,6 +134,7 @@ func (node *testNode) start() {
 		ClusterMap: node.clusterMap, Pool: pool, Links: mesh, Logger: logger, Registerer: registry,
 		HasPendingGarbage: func(int64) bool { return node.hasGarbage.Load() },
 		GetDiskVerdict:    func() DiskVerdict { return DiskVerdict(node.diskVerdict.Load()) },
+		IsTrusted:         func(id volume.NodeID) bool { return uint32(id) != cluster.untrustedNode.Load() },
 		ConfirmGarbage: func(_ context.Context, _ volume.ShardID, references []*metapb.ChunkReference) (isGarbage []bool, _ error) {
 			for range references {
 				isGarbage = append(isGarbage, !cluster.isAllReferenced.Load())

@@ -94,7 +94,15 @@ func (server *Server) DeleteChunks(ctx context.Context, messages []*metapb.Chunk
 	return nil
 }
 
-// checkDeleter returns ErrUnavailable unless this node's map gives caller a replica of the shard of each of references.
+// checkHistory returns ErrUnavailable unless caller is known to share this node's history.
+func (server *Server) checkHistory(caller volume.NodeID) error {
+	if !server.config.IsTrusted(caller) {
+		return fmt.Errorf("%w: node %d has not validated the history of node %d", chunk.ErrUnavailable, server.config.Node, caller)
+	}
+	return nil
+}
+
+// checkDeleter returns ErrUnavailable unless caller passes checkHistory, and this node's map gives it a replica of the shard of each of references.
 // Other nodes may run that shard in a history that a restore has discarded. After a move, the next leader repeats the deletion.
 func (server *Server) checkDeleter(caller volume.NodeID, references []chunk.Reference) error {
 	shards := server.config.ClusterMap.Get().Shards
@@ -103,7 +111,7 @@ func (server *Server) checkDeleter(caller volume.NodeID, references []chunk.Refe
 			return fmt.Errorf("%w: node %d may not delete %v, because it has no replica of shard %d", chunk.ErrUnavailable, caller, reference.ID, shard)
 		}
 	}
-	return nil
+	return server.checkHistory(caller)
 }
 
 // SweepFunc reports for each of references, which all belong to shard, whether

@@ -59,6 +59,8 @@ type Config struct {
 	HasPendingGarbage func(minSize int64) bool
 	// ConfirmGarbage decides chunks that another store has deleted. Its verdicts reflect the shard's current state.
 	ConfirmGarbage SweepFunc
+	// IsTrusted reports whether a node is known to share this node's history.
+	IsTrusted func(volume.NodeID) bool
 	// GetDiskVerdict reports what the node knows about the age of the data directory.
 	GetDiskVerdict func() DiskVerdict
 	Logger         *slog.Logger

@@ -88,6 +88,9 @@ func (service replicationService) Put(stream chunkpb.Replication_PutServer) erro
 
 func (service replicationService) Refuse(ctx context.Context, request *chunkpb.RefuseRequest) (*chunkpb.RefuseReply, error) {
 	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.RefuseReply, error) {
+		if err := service.server.checkHistory(transport.PeerIdentity(ctx).Node); err != nil {
+			return nil, err
+		}
 		return replica.transfers.serveRefuse(ctx, request)
 	})
 }

@@ -42,6 +42,7 @@ func (node *Node) startChunks() (err error) {
 		HasPendingGarbage: node.hasPendingGarbage,
 		ConfirmGarbage:    node.confirmGarbage,
 		GetDiskVerdict:    node.getDiskVerdict,
+		IsTrusted:         node.isTrusted,
 		Logger:            node.Logger,
 		Registerer:        node.Metrics,
 	})
@@ -63,6 +64,11 @@ func (node *Node) getDiskVerdict() chunkserver.DiskVerdict {
 		return chunkserver.DiskConfirmed
 	}
 	return chunkserver.DiskUnconfirmed
+}
+
+// isTrusted reports whether id is this node, or a peer that disk validation has found in its history.
+func (node *Node) isTrusted(id volume.NodeID) bool {
+	return id == node.ID || slices.Contains(node.raftHost.GetStatus().TrustedNodes, id)
 }
 
 func (node *Node) authorizeUpload(ctx context.Context, token *metapb.SessionToken) error {

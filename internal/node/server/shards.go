@@ -13,7 +13,7 @@ type shardsArea struct {
 
 func (node *Node) startShards() error {
 	node.shards = shardserver.NewHost(shardserver.Options{
-		Node: node.ID, Region: node.Region, ClusterMap: node.ClusterMap,
+		Node: node.ID, Region: node.Region, ClusterMap: node.ClusterMap, IsTrusted: node.isTrusted,
 		Services: node.Services, Pool: node.Pool, Mesh: node.Mesh, Logger: node.Logger, Metrics: node.Metrics,
 		Authenticate: node.control.Authenticate, IsShardFull: node.isShardFull, RetentionMode: node.Config.LeaseRetention, Fail: node.Fail,
 	})

@@ -46,10 +46,12 @@ func callShard[Request proto.Message, Response any](
 		case node == host.Node:
 			// The replica keeps the request, while other attempts encode it.
 			return callLocal(&shardsService{host: host}, attemptCtx, proto.CloneOf(request))
-		case host.Mesh.IsDirect(node):
-			return callRemote(metapb.NewShardsClient(host.Pool.Get(node, transport.ClassMetadata)), attemptCtx, request)
-		default:
+		case !host.Mesh.IsDirect(node):
 			return response, fmt.Errorf("node %d is unreachable", node)
+		case !host.IsTrusted(node):
+			return response, fmt.Errorf("node %d may run the shard in a history that a restore has discarded", node)
+		default:
+			return callRemote(metapb.NewShardsClient(host.Pool.Get(node, transport.ClassMetadata)), attemptCtx, request)
 		}
 	}
 	for {

@@ -34,6 +34,8 @@ type Options struct {
 	Metrics    prometheus.Registerer
 	// Authenticate returns the session that token proves.
 	Authenticate func(ctx context.Context, token *metapb.SessionToken) (volume.SessionID, error)
+	// IsTrusted reports whether a node is known to share this node's history.
+	IsTrusted func(volume.NodeID) bool
 	// IsShardFull reports whether a replica of the shard has no disk space for more metadata.
 	IsShardFull   func(volume.ShardID) bool
 	RetentionMode volume.RetentionMode

@@ -15,6 +15,8 @@ type Status struct {
 	AwaitedNodes []volume.NodeID `json:"awaited_nodes,omitempty"`
 	// ConflictingNodes have seen state that the disk lacks, and the third region has not decided which history prevails.
 	ConflictingNodes []volume.NodeID `json:"conflicting_nodes,omitempty"`
+	// TrustedNodes are the peers that are known to share the disk's history.
+	TrustedNodes []volume.NodeID `json:"trusted_nodes,omitempty"`
 	// WasRolledBack is set once a peer has proved to this run that the disk is an old copy.
 	WasRolledBack bool `json:"was_rolled_back"`
 	// DiskGeneration rises whenever the disk is found empty or rolled back, or an operator overrides its disk validation.
@@ -78,6 +80,11 @@ func (node *Node) publishStatus() {
 		IsDiskValidated: shared.disk.isValidated, AwaitedNodes: node.validator.awaitedNodes, WasRolledBack: node.validator.wasRolledBack,
 		DiskGeneration: shared.disk.record.Generation, MapVersion: shared.clusterMap.Version,
 		ConflictingNodes: node.validator.conflictingNodes,
+	}
+	for _, peer := range node.peers.getOtherNodes() {
+		if peer.isTrusted() {
+			status.TrustedNodes = append(status.TrustedNodes, peer.id)
+		}
 	}
 	for _, slot := range node.slots {
 		group := GroupStatus{ID: slot.group, IsMember: clustermap.IsMember(shared.getPlacement(slot.group), shared.ID)}
