@@ -8,7 +8,7 @@
   and commits before its call returns, under a shared `observe` lease. The longest of 600 writes fell from 73-74 s (two runs) to 7.2-8.5 s (four runs), on a loaded machine.
 - **Rejected:** committing under no lease. The write could then land after another mount has filled a mapped page, whose write-back would undo it.
 - **Why it is undone.** An independent test paused such a writer for 6 s. Its synced write then landed after its `observe` lease had expired, and another mount's mapped page
-  undid it in 4 of 7 runs (cause by reading: apply fences only buffered Writes). Fencing these Writes too, and repeating them under a new lease, was not tried.
+  undid it in 4 of 7 runs (cause by reading: apply fenced only buffered Writes). Such Writes are [fenced and repeated](bug-mapped-store-undoes-late-change.md) now, but the attempt was not repeated with that fence.
 - **Test.** `stress/many_writers_wait_over_30_seconds`, expected to fail.
 - **Pins** must exclude all other changes, so they took turns even then. Mappings take one, and so do changes of size or attributes beside an `O_RDWR` descriptor.
   `stress/many_pinning_writers_wait_over_30_seconds` is expected to fail. Renames from other shards onto one name are unchanged too.

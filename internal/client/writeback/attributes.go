@@ -42,11 +42,10 @@ func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, siz
 	if isBuffered {
 		file.attributeChangeCount.Add(1)
 	}
-	changed, err := table.applyChange(ctx, inode, newAttributeChange(size, attributes, isBuffered))
-	if err != nil || isBuffered {
-		return err
-	}
-	return changed.wait(ctx)
+	requested := newAttributeChange(size, attributes, isBuffered)
+	requested.waitForCommit = func(changed *commit) error { return changed.wait(ctx) }
+	_, err := table.applyChange(ctx, inode, requested)
+	return err
 }
 
 // Allocate commits allocation after the buffered changes of the file. Unless it erases, it fails with ENOSPC while the volume is nearly full.
@@ -55,16 +54,14 @@ func (descriptor *Descriptor) Allocate(ctx context.Context, allocation *metapb.A
 	if !allocation.GetIsErasing() && table.config.Chunks.IsNearlyFull() {
 		return syscall.ENOSPC
 	}
-	changed, err := table.applyChange(ctx, descriptor.file.id, change{
+	_, err := table.applyChange(ctx, descriptor.file.id, change{
 		isAtomic: true, descriptor: descriptor,
+		waitForCommit: func(changed *commit) error { return changed.wait(ctx) },
 		apply: func(changed *commit) (int, *writebuffer.Pack) {
 			changed.batch.Allocate(allocation)
 			changed.batch.MarkModified(time.Now())
 			return 0, nil
 		},
 	})
-	if err != nil {
-		return err
-	}
-	return changed.wait(ctx)
+	return err
 }

@@ -23,6 +23,8 @@ const (
 	maxLeaseAttemptCount = maxRecalledLeaseCount + 1
 	// maxRecalledLeaseCount bounds the recalled leases that one truncation acquires. The last may still expire.
 	maxRecalledLeaseCount = 3
+	// maxCommitAttemptCount bounds the commits of one atomic change, each of which outlasts a lease.
+	maxCommitAttemptCount = 8
 )
 
 // File holds the unfinished changes of one inode, of any type.
@@ -64,6 +66,8 @@ type change struct {
 	apply func(*commit) (addedSize int, filled *writebuffer.Pack)
 	// isAtomic is set if the call waits for the commit. That holds no buffered data, so its failure loses none.
 	isAtomic bool
+	// waitForCommit waits for the commit of an atomic change, and returns its outcome.
+	waitForCommit func(*commit) error
 	// descriptor, if set, makes the change. It is refused after the descriptor has lost writes.
 	descriptor *Descriptor
 	// mode is the write lease that the change needs.
@@ -82,9 +86,23 @@ func (requested *change) fits(unsealed *commit, lease *writelease.Lease) bool {
 		(requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
 }
 
-// applyChange adds requested to the unsealed commit of inode, and returns that commit. It waits while the buffer is full.
+// applyChange is addChange, but also waits for the commit of an atomic change.
+// If the shard refuses that for its expired lease, it has had no effect, and is repeated under a new lease.
 func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, requested change) (*commit, error) {
 	requested.addSideEffects(ctx)
+	for attempt := 1; ; attempt++ {
+		changed, err := table.addChange(ctx, inode, requested)
+		if err != nil || !requested.isAtomic {
+			return changed, err
+		}
+		if err := requested.waitForCommit(changed); !errors.Is(err, errLeaseExpired) || attempt == maxCommitAttemptCount {
+			return changed, err
+		}
+	}
+}
+
+// addChange adds requested to the unsealed commit of inode, and returns that commit. It waits while the buffer is full.
+func (table *Table) addChange(ctx context.Context, inode volume.InodeID, requested change) (*commit, error) {
 	file := table.acquireFile(inode)
 	defer table.releaseFile(file)
 	if !requested.isAtomic && !requested.isAppend() {

@@ -125,7 +125,16 @@ func (file *File) addWriterCommitLocked(session *router.Session) *commit {
 
 // setRegistrationLocked makes the unsealed commit registering store the client's entry.
 func (file *File) setRegistrationLocked(lease *writelease.Lease, registering *commit, isAppendOnly bool) {
-	registering.writer = &metapb.WriterUpdate{RegisteredToken: lease.NewFence(false).GetToken(), IsAppendOnly: isAppendOnly}
+	fence := lease.NewFence(false)
+	update := &metapb.WriterUpdate{RegisteredToken: fence.GetToken(), IsAppendOnly: isAppendOnly}
+	if !isAppendOnly && !fence.GetIsAppend() {
+		update.ExclusiveToken = fence.GetToken()
+	}
+	// The pins of the replaced entry may still have pages to write back.
+	if replaced := file.registration; replaced != nil && file.pinCount > 0 {
+		update.ExclusiveToken = max(update.ExclusiveToken, replaced.commit.writer.GetExclusiveToken())
+	}
+	registering.writer = update
 	lease.Retain()
 	file.table.acquireFile(file.id)
 	file.dropRegistrationLocked()

@@ -11,7 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-var errLeaseExpired = errors.New("the write lease expired before the changes were committed, and another client has changed the file since")
+var errLeaseExpired = errors.New("the write lease expired before the changes were committed, and another client has changed or mapped the file since")
 
 // submitLocked sends the Write of submitted. First submissions and repetitions pass through it.
 func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence uint64, err error) {

@@ -27,23 +27,23 @@ type PartialWriteError struct {
 func (err *PartialWriteError) Error() string { return err.Err.Error() }
 func (err *PartialWriteError) Unwrap() error { return err.Err }
 
-// addFunc adds data to batch, and returns as writebuffer.Batch.Write does.
-type addFunc func(batch *writebuffer.Batch, data []byte) (int, *writebuffer.Pack)
+// addFunc adds part, which starts at partOffset in the data of the call, to batch. It returns as writebuffer.Batch.Write does.
+type addFunc func(batch *writebuffer.Batch, part []byte, partOffset int) (int, *writebuffer.Pack)
 
 // Write buffers a copy of data at offset.
 func (descriptor *Descriptor) Write(ctx context.Context, data []byte, offset uint64, options WriteOptions) error {
 	requested := change{isAccepted: (*writebuffer.Batch).AcceptsWrite}
-	return descriptor.writeData(ctx, data, requested, options, func(batch *writebuffer.Batch, part []byte) (int, *writebuffer.Pack) {
-		partOffset := offset
-		offset += uint64(len(part))
-		return batch.Write(part, partOffset)
+	return descriptor.writeData(ctx, data, requested, options, func(batch *writebuffer.Batch, part []byte, partOffset int) (int, *writebuffer.Pack) {
+		return batch.Write(part, offset+uint64(partOffset))
 	})
 }
 
 // Append buffers a copy of data for the end of the file. Each writebuffer.MaxChangeSize bytes land whole.
 func (descriptor *Descriptor) Append(ctx context.Context, data []byte, options WriteOptions) error {
 	requested := change{isAccepted: (*writebuffer.Batch).AcceptsAppend, mode: writelease.ModeAppend}
-	return descriptor.writeData(ctx, data, requested, options, (*writebuffer.Batch).Append)
+	return descriptor.writeData(ctx, data, requested, options, func(batch *writebuffer.Batch, part []byte, _ int) (int, *writebuffer.Pack) {
+		return batch.Append(part)
+	})
 }
 
 // writeData can be interrupted only until the first part is buffered, since EINTR must mean that nothing was written.
@@ -51,13 +51,11 @@ func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, reques
 	table := descriptor.file.table
 	// A pinned write has succeeded already, as a store to a mapping.
 	requested.descriptor, requested.pinned, requested.isAtomic = descriptor, options.Pinned, options.Pinned == nil && table.isSpaceShort()
+	requested.waitForCommit = func(changed *commit) error { return table.config.RunUninterrupted(ctx, changed.wait) }
 	var awaited []*commit
 	partCtx, writtenSize := ctx, 0
 	for part := range slices.Chunk(data, writebuffer.MaxChangeSize) {
-		changed, err := descriptor.addPart(partCtx, part, requested, add)
-		if err == nil && requested.isAtomic {
-			err = table.config.RunUninterrupted(ctx, changed.wait)
-		}
+		changed, err := descriptor.addPart(partCtx, part, writtenSize, requested, add)
 		if err != nil && writtenSize > 0 {
 			return &PartialWriteError{WrittenSize: writtenSize, Err: err}
 		} else if err != nil {
@@ -83,14 +81,14 @@ func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, reques
 	})
 }
 
-func (descriptor *Descriptor) addPart(ctx context.Context, part []byte, requested change, add addFunc) (*commit, error) {
+func (descriptor *Descriptor) addPart(ctx context.Context, part []byte, partOffset int, requested change, add addFunc) (*commit, error) {
 	isAtomic := requested.isAtomic
 	requested.size = len(part)
 	requested.apply = func(changed *commit) (int, *writebuffer.Pack) {
 		// An upload that is likely to fail goes first, since a rollback blocks the file for a second.
 		changed.IsBuffered, changed.IsSingleUse = changed.IsBuffered || !isAtomic, changed.IsSingleUse || isAtomic
 		changed.batch.MarkModified(time.Now())
-		return add(&changed.batch, part)
+		return add(&changed.batch, part, partOffset)
 	}
 	return descriptor.file.table.applyChange(ctx, descriptor.file.id, requested)
 }

@@ -1201,9 +1201,11 @@ type WriterUpdate struct {
 	// The Write fails with EIO, and has no effect, if the file is marked or has the entry of a fenced session.
 	RequiresCompleteness bool `protobuf:"varint,5,opt,name=requires_completeness,json=requiresCompleteness,proto3" json:"requires_completeness,omitempty"`
 	// Writer.is_append_only of the stored entry.
-	IsAppendOnly  bool `protobuf:"varint,6,opt,name=is_append_only,json=isAppendOnly,proto3" json:"is_append_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAppendOnly bool `protobuf:"varint,6,opt,name=is_append_only,json=isAppendOnly,proto3" json:"is_append_only,omitempty"`
+	// Writer.exclusive_token of the stored entry.
+	ExclusiveToken uint64 `protobuf:"varint,7,opt,name=exclusive_token,json=exclusiveToken,proto3" json:"exclusive_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriterUpdate) Reset() {
@@ -1278,6 +1280,13 @@ func (x *WriterUpdate) GetIsAppendOnly() bool {
 	return false
 }
 
+func (x *WriterUpdate) GetExclusiveToken() uint64 {
+	if x != nil {
+		return x.ExclusiveToken
+	}
+	return 0
+}
+
 // Writer is a client that may have accepted changes of a file which it has not committed.
 type Writer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1286,9 +1295,12 @@ type Writer struct {
 	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	Token   uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	// All of those changes are appends.
-	IsAppendOnly  bool `protobuf:"varint,4,opt,name=is_append_only,json=isAppendOnly,proto3" json:"is_append_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAppendOnly bool `protobuf:"varint,4,opt,name=is_append_only,json=isAppendOnly,proto3" json:"is_append_only,omitempty"`
+	// The token of the last exclusive lease under which the client may have filled mapped pages, or 0.
+	// Another session's change of the content under a lower token fails with ECANCELED, even if it is not buffered.
+	ExclusiveToken uint64 `protobuf:"varint,5,opt,name=exclusive_token,json=exclusiveToken,proto3" json:"exclusive_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Writer) Reset() {
@@ -1347,6 +1359,13 @@ func (x *Writer) GetIsAppendOnly() bool {
 		return x.IsAppendOnly
 	}
 	return false
+}
+
+func (x *Writer) GetExclusiveToken() uint64 {
+	if x != nil {
+		return x.ExclusiveToken
+	}
+	return 0
 }
 
 // Allocation is fallocate(2) on the bytes [start, end). It reserves no space, since every write goes to new chunks.
@@ -4447,19 +4466,21 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	" \x01(\v2\x17.kivo.meta.WriterUpdateR\x06writer\x12-\n" +
 	"\x12abandoned_sequence\x18\v \x01(\x04R\x11abandonedSequence\x12+\n" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
-	"\x0e_truncate_size\"\xee\x01\n" +
+	"\x0e_truncate_size\"\x97\x02\n" +
 	"\fWriterUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0fhas_lost_writes\x18\x02 \x01(\bR\rhasLostWrites\x12 \n" +
 	"\vderegisters\x18\x03 \x01(\bR\vderegisters\x12)\n" +
 	"\x10registered_token\x18\x04 \x01(\x04R\x0fregisteredToken\x123\n" +
 	"\x15requires_completeness\x18\x05 \x01(\bR\x14requiresCompleteness\x12$\n" +
-	"\x0eis_append_only\x18\x06 \x01(\bR\fisAppendOnly\"n\n" +
+	"\x0eis_append_only\x18\x06 \x01(\bR\fisAppendOnly\x12'\n" +
+	"\x0fexclusive_token\x18\a \x01(\x04R\x0eexclusiveToken\"\x97\x01\n" +
 	"\x06Writer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12$\n" +
-	"\x0eis_append_only\x18\x04 \x01(\bR\fisAppendOnly\"r\n" +
+	"\x0eis_append_only\x18\x04 \x01(\bR\fisAppendOnly\x12'\n" +
+	"\x0fexclusive_token\x18\x05 \x01(\x04R\x0eexclusiveToken\"r\n" +
 	"\n" +
 	"Allocation\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +

@@ -363,6 +363,7 @@ func (m *WriterUpdate) CloneVT() *WriterUpdate {
 	r.RegisteredToken = m.RegisteredToken
 	r.RequiresCompleteness = m.RequiresCompleteness
 	r.IsAppendOnly = m.IsAppendOnly
+	r.ExclusiveToken = m.ExclusiveToken
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -383,6 +384,7 @@ func (m *Writer) CloneVT() *Writer {
 	r.Session = m.Session
 	r.Token = m.Token
 	r.IsAppendOnly = m.IsAppendOnly
+	r.ExclusiveToken = m.ExclusiveToken
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2350,6 +2352,11 @@ func (m *WriterUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExclusiveToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExclusiveToken))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsAppendOnly {
 		i--
 		if m.IsAppendOnly {
@@ -2433,6 +2440,11 @@ func (m *Writer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExclusiveToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExclusiveToken))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsAppendOnly {
 		i--
@@ -5746,6 +5758,9 @@ func (m *WriterUpdate) SizeVT() (n int) {
 	if m.IsAppendOnly {
 		n += 2
 	}
+	if m.ExclusiveToken != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExclusiveToken))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5767,6 +5782,9 @@ func (m *Writer) SizeVT() (n int) {
 	}
 	if m.IsAppendOnly {
 		n += 2
+	}
+	if m.ExclusiveToken != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExclusiveToken))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9159,6 +9177,25 @@ func (m *WriterUpdate) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsAppendOnly = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExclusiveToken", wireType)
+			}
+			m.ExclusiveToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExclusiveToken |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9286,6 +9323,25 @@ func (m *Writer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsAppendOnly = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExclusiveToken", wireType)
+			}
+			m.ExclusiveToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExclusiveToken |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -69,8 +70,16 @@ func needsLease(write *metapb.Write) bool {
 }
 
 // checkFence refuses buffered changes whose lease has lapsed, if they would undo a later change of another session.
+//
+// It also refuses any change of the content while the holder of a later exclusive lease is registered.
+// That session relies on being the only writer: it writes back whole mapped pages, which would undo the change.
 func (m *mutation) checkFence(file *inodeRecord, write *metapb.Write) syscall.Errno {
 	fence := write.Fence
+	if fence != nil && changesContent(write) && slices.ContainsFunc(file.Writers, func(writer *metapb.Writer) bool {
+		return writer.ExclusiveToken > fence.Token && writer.Session != uint64(m.Session) && !m.isWriterFenced(writer)
+	}) {
+		return syscall.ECANCELED
+	}
 	isLater := func(last *metapb.LastWrite) bool { return m.getOtherSessionToken(last) > fence.Token }
 	if fence.GetIsBuffered() && needsLease(write) && (isLater(file.LastChange) || !fence.IsAppend && isLater(file.LastAppend)) {
 		return syscall.ECANCELED

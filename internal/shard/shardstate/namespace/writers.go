@@ -61,6 +61,7 @@ func (m *mutation) updateWriters(file *inodeRecord, update *metapb.WriterUpdate)
 		m.mergeFencedWriters(file)
 		file.Writers = append(file.Writers, &metapb.Writer{
 			Id: update.Id, Session: uint64(m.Session), Token: update.RegisteredToken, IsAppendOnly: update.IsAppendOnly,
+			ExclusiveToken: update.ExclusiveToken,
 		})
 	}
 }

@@ -74,3 +74,16 @@ func TestMalformedWriterUpdateIsRefused(t *testing.T) {
 	f.requireErrno(syscall.EINVAL, f.updateWriter(writer, nil, &metapb.WriterUpdate{RegisteredToken: 1}))
 	f.requireErrno(syscall.EINVAL, f.write(writer, &metapb.Write{Inode: 10, TruncateSize: new(uint64), Writer: &metapb.WriterUpdate{Id: 1}}))
 }
+
+func TestExclusiveRegistrationFencesEarlierLeasesUntilItsSessionEnds(t *testing.T) {
+	f := newWriterFixture(t)
+	newTruncation := func(token uint64) *metapb.Write {
+		return &metapb.Write{Inode: 10, TruncateSize: new(uint64(1)), Fence: &metapb.WriteFence{Token: token}}
+	}
+	f.requireErrno(0, f.updateWriter(writer, nil, &metapb.WriterUpdate{Id: 1, RegisteredToken: 9, ExclusiveToken: 5}))
+	f.requireErrno(syscall.ECANCELED, f.write(other, newTruncation(4)))
+	f.requireErrno(0, f.write(writer, newTruncation(4)))
+	f.requireErrno(0, f.write(other, newTruncation(6)))
+	f.Fence(writer)
+	f.requireErrno(0, f.write(other, newTruncation(4)))
+}
