@@ -53,7 +53,7 @@ type Options struct {
 	CacheSize int64
 	// WriteBufferSize bounds buffered writes, in bytes. 0 selects DefaultWriteBufferSize.
 	WriteBufferSize int64
-	// Observer, if not nil, is notified when leases end. It may also be a [MappingObserver] and a [CollectionObserver].
+	// Observer, if not nil, is notified when leases end. It may also be a [MappingObserver], a [CollectionObserver] and a [RestoreObserver].
 	Observer CacheObserver
 	// SessionStore, if not nil, orders this client after the one that last used the store.
 	SessionStore SessionStore
@@ -260,6 +260,8 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		Previous:      previousSession,
 		Position:      position,
 		OnPosition:    onPosition,
+
+		OnPositionCheck: bindRestoreObserver(options.Observer),
 		PrepareSession: func(session *router.Session) {
 			storeSessionToken(options, session)
 			inodes.prepareSession(session)

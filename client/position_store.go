@@ -11,6 +11,21 @@ type PositionStore interface {
 	StorePosition(epoch, index uint64)
 }
 
+// RestoreObserver is a [CacheObserver] that distinguishes a restore of the volume from an outage.
+type RestoreObserver interface {
+	// RecordPositionCheck is called with true if a session was refused because a restore has discarded
+	// what the client has seen, and with false if one was opened. It must not block.
+	RecordPositionCheck(isDiscarded bool)
+}
+
+// bindRestoreObserver returns nil unless observer is a RestoreObserver.
+func bindRestoreObserver(observer CacheObserver) func(isDiscarded bool) {
+	if restoreObserver, isObserver := observer.(RestoreObserver); isObserver {
+		return restoreObserver.RecordPositionCheck
+	}
+	return nil
+}
+
 // bindPositionStore returns the stored position, or nil, and the function that stores later ones.
 func bindPositionStore(store PositionStore) (stored *metapb.HistoryPosition, onPosition func(*metapb.HistoryPosition)) {
 	if store == nil {

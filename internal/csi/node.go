@@ -15,11 +15,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/kivane/kivo/internal/mount"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // probeTimeout is the time after which a mount that does not answer counts as inaccessible.
 const probeTimeout = 5 * time.Second
+
+var errMountDiscarded = errors.New("the volume has been restored to a state older than what the mount has seen")
 
 type nodeService struct {
 	csi.UnimplementedNodeServer
@@ -67,7 +70,7 @@ func (service *nodeService) NodePublishVolume(ctx context.Context, request *csi.
 	isDead := func() bool {
 		// The kubelet repeats this call, so a mount that does not answer must not block it, or the unpublishing after it.
 		_, err := service.probeMount(ctx, target)
-		return errors.Is(err, unix.ENOTCONN)
+		return errors.Is(err, unix.ENOTCONN) || errors.Is(err, errMountDiscarded)
 	}
 	if err := newPublication(service.options, target).publish(ctx, name, flags, isDead); status.Code(err) == codes.Internal {
 		// The mount reports its failure only as text.
@@ -177,6 +180,9 @@ func (service *nodeService) probeMount(ctx context.Context, path string) (*unix.
 	select {
 	case result := <-service.probes.DoChan(path, func() (any, error) {
 		usage := &unix.Statfs_t{}
+		if mount.IsDiscarded(path) {
+			return usage, errMountDiscarded
+		}
 		if err := unix.Stat(path, &unix.Stat_t{}); err != nil {
 			return usage, fmt.Errorf("stat %s: %w", path, err)
 		}

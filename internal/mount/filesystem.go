@@ -42,6 +42,8 @@ type fileSystem struct {
 	startTime     time.Time
 	// isRestart is set if a previous daemon has served the mount.
 	isRestart bool
+	// isDiscarded is set while the cluster refuses sessions because of a restore.
+	isDiscarded atomic.Bool
 
 	// attached is closed once inodes is set.
 	attached chan struct{}

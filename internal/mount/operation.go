@@ -14,6 +14,7 @@ const (
 	opcodeRelease     = 18
 	opcodeFsync       = 20
 	opcodeSetXattr    = 21
+	opcodeGetXattr    = 22
 	opcodeRemoveXattr = 24
 	opcodeInit        = 26
 	opcodeCreate      = 35
@@ -71,7 +72,7 @@ var operations = [...]operation{
 	opcodeRelease:     {"release", classRelease},
 	opcodeFsync:       {"fsync", classMutation},
 	opcodeSetXattr:    {"setxattr", classMutation},
-	22:                {"getxattr", classQuery},
+	opcodeGetXattr:    {"getxattr", classQuery},
 	23:                {"listxattr", classQuery},
 	opcodeRemoveXattr: {"removexattr", classMutation},
 	25:                {"flush", classMutation},

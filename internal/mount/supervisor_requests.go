@@ -20,8 +20,8 @@ const (
 	nodeDirectoryTimeout = 10 * 365 * 24 * time.Hour
 )
 
-// serveSupervisorRequest answers the requests with which the supervisor gets descriptors of the kernel's inodes. They need no session.
-// It returns the size of the reply in worker.output, or 0 for any other request.
+// serveSupervisorRequest answers the requests with which the supervisor gets descriptors of the kernel's inodes, and that of [IsDiscarded].
+// They need no session. It returns the size of the reply in worker.output, or 0 for any other request.
 func (worker *worker) serveSupervisorRequest(header *fuse.InHeader, size int) int {
 	var name string
 	if header.Opcode == opcodeLookup && (header.NodeId == fuse.FUSE_ROOT_ID || header.NodeId == nodeDirectoryID) {
@@ -32,6 +32,8 @@ func (worker *worker) serveSupervisorRequest(header *fuse.InHeader, size int) in
 	case header.Opcode == opcodeOpen && isSupervisorThread(header.Pid):
 		// No open file has the number 0.
 		return encodeReply(worker, header, fuse.OpenOut{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH})
+	case worker.isDiscarded.Load() && isDiscardQuery(header, worker.input[:size]):
+		return encodeReply(worker, header, fuse.GetXAttrOut{})
 	case header.Opcode == opcodeFsync && worker.prefix.FileHandle == 0:
 		return worker.encodeStatus(header.Unique, fuse.OK)
 	case header.NodeId == fuse.FUSE_ROOT_ID && strings.HasPrefix(name, supervisor.NodeDirectoryPrefix) && isSupervisorThread(header.Pid):

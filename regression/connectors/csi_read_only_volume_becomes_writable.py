@@ -8,80 +8,20 @@ With --terminate the supervisor gets SIGTERM instead. With --control it gets no 
 """
 
 import contextlib
-import functools
 import json
 import os
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
 
-from devcluster import KIVO, DevCluster, PromiseBroken, build_go_program, run_script
+from csi_driver import run_driver
+from devcluster import DevCluster, PromiseBroken, run_script
 
 # The mounts of runc. The container runs each line of its input, and prints one line.
 CONTAINER_SCRIPT = """mount --rbind "$0" "$1" && mount --make-rslave "$1" && mount -o remount,bind,ro "$1" &&
 while read -r line; do echo $( (eval "$line") 2>&1); done"""
 READ_COMMAND, WRITE_COMMAND = 'cat "$1/file"', 'echo overwritten > "$1/file"'
-
-CSI_CLIENT_SOURCE = """
-package main
-
-import (
-	"context"
-	"fmt"
-	"log"
-	"os"
-	"time"
-
-	"github.com/container-storage-interface/spec/lib/go/csi"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-)
-
-func main() {
-	connection, err := grpc.NewClient(os.Args[1], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
-	if err != nil {
-		log.Fatal(err)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), 25*time.Second)
-	defer cancel()
-	controller, node := csi.NewControllerClient(connection), csi.NewNodeClient(connection)
-	capability := &csi.VolumeCapability{
-		AccessType: &csi.VolumeCapability_Mount{Mount: &csi.VolumeCapability_MountVolume{}},
-		AccessMode: &csi.VolumeCapability_AccessMode{Mode: csi.VolumeCapability_AccessMode_MULTI_NODE_MULTI_WRITER},
-	}
-	switch volume := os.Args[3]; os.Args[2] {
-	case "create":
-		var response *csi.CreateVolumeResponse
-		response, err = controller.CreateVolume(ctx, &csi.CreateVolumeRequest{Name: volume, VolumeCapabilities: []*csi.VolumeCapability{capability}})
-		fmt.Print(response.GetVolume().GetVolumeId())
-	case "delete":
-		_, err = controller.DeleteVolume(ctx, &csi.DeleteVolumeRequest{VolumeId: volume})
-	case "publish":
-		_, err = node.NodePublishVolume(ctx, &csi.NodePublishVolumeRequest{VolumeId: volume, TargetPath: os.Args[4], VolumeCapability: capability})
-	case "unpublish":
-		_, err = node.NodeUnpublishVolume(ctx, &csi.NodeUnpublishVolumeRequest{VolumeId: volume, TargetPath: os.Args[4]})
-	}
-	if err != nil {
-		log.Fatal(err)
-	}
-}
-"""
-
-
-@contextlib.contextmanager
-def run_driver(cluster: DevCluster) -> Iterator[Callable[..., subprocess.CompletedProcess[str]]]:
-    """Starts `kivo csi`, and yields a function that runs the CSI client with the given arguments."""
-    client = build_go_program(cluster, CSI_CLIENT_SOURCE)
-    endpoint = f"unix://{cluster.scratch}/csi.sock"
-    config = cluster.directory / "clients" / "east" / "client.yaml"
-    driver = subprocess.Popen([KIVO, "csi", "--config", config, "--endpoint", endpoint, "--node-id", "worker", "--log-level", "error"])
-    try:
-        yield functools.partial(cluster.run_command, client, endpoint)
-    finally:
-        driver.kill()
-        driver.wait()
 
 
 def run_in_container(container: subprocess.Popen[str], command: str) -> str:

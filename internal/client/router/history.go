@@ -3,7 +3,12 @@ package router
 import (
 	"fmt"
 	"math"
+	"strings"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 )
 
@@ -11,6 +16,11 @@ import (
 // So a replica serves a route only once it has applied the latest entry that any response of the shard has reflected.
 
 var errHistoryDiscarded = fmt.Errorf("%w: a shard has been restored to a state older than what this client has seen", ErrSessionEnded)
+
+// isPositionRefusal reports whether err of OpenSession says that the control log lacks the client's position.
+func isPositionRefusal(err error) bool {
+	return status.Code(err) == codes.FailedPrecondition && strings.Contains(err.Error(), controlpb.HistoryDiscardedMessage)
+}
 
 // attachPositionLocked returns the message to transmit for request.
 func (session *Session) attachPositionLocked(request *request) *metapb.Request {

@@ -80,6 +80,8 @@ type Config struct {
 	// opens in a volume that has been restored to an earlier state. OnPosition, if set, is called with each later one.
 	Position   *metapb.HistoryPosition
 	OnPosition func(*metapb.HistoryPosition)
+	// OnPositionCheck, if set, is called whenever the cluster has opened a session, or refused one because it lacks the position.
+	OnPositionCheck func(isDiscarded bool)
 	// PrepareSession, if set, runs before a session becomes current. It may use
 	// the session, and returns at the latest when the session ends.
 	PrepareSession func(session *Session)
@@ -233,6 +235,9 @@ func (router *Router) openSession(ctx context.Context, previous *metapb.SessionT
 		return service.OpenSession(ctx, request, options...)
 	}
 	response, sendTime, err := callControl(ctx, router.control, open, request)
+	if isDiscarded := isPositionRefusal(err); (isDiscarded || err == nil) && router.config.OnPositionCheck != nil {
+		router.config.OnPositionCheck(isDiscarded)
+	}
 	if err != nil {
 		return nil, err
 	}

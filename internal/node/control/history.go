@@ -25,7 +25,7 @@ const (
 )
 
 // ErrHistoryDiscarded is returned for a client that has seen a state which the volume no longer has.
-var ErrHistoryDiscarded = errors.New("the volume has been restored to a state older than what this client has seen; mount or connect again")
+var ErrHistoryDiscarded = errors.New(controlpb.HistoryDiscardedMessage)
 
 // recordPosition precedes each command. It returns nil for a command of a version that has no epochs.
 func (state *state) recordPosition(store kv.Writer, term, index, epochID uint64) *metapb.HistoryPosition {

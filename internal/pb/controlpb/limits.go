@@ -8,4 +8,6 @@ const (
 	MaxNameSize = 255
 	// MaxReportedInodeCount bounds one OpenInodeReport, so that it cannot delay the renewal that carries it.
 	MaxReportedInodeCount = 1 << 15
+	// HistoryDiscardedMessage distinguishes the refusal of a client's position from other errors with the code FailedPrecondition.
+	HistoryDiscardedMessage = "the volume has been restored to a state older than what this client has seen; mount or connect again"
 )

@@ -1,0 +1,67 @@
+"""A CSI driver in east, and a client that stands in for the kubelet."""
+
+import contextlib
+import functools
+import subprocess
+from collections.abc import Callable, Iterator
+
+from devcluster import KIVO, DevCluster, build_go_program
+
+CSI_CLIENT_SOURCE = """
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"github.com/container-storage-interface/spec/lib/go/csi"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+func main() {
+	connection, err := grpc.NewClient(os.Args[1], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+	if err != nil {
+		log.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 25*time.Second)
+	defer cancel()
+	controller, node := csi.NewControllerClient(connection), csi.NewNodeClient(connection)
+	capability := &csi.VolumeCapability{
+		AccessType: &csi.VolumeCapability_Mount{Mount: &csi.VolumeCapability_MountVolume{}},
+		AccessMode: &csi.VolumeCapability_AccessMode{Mode: csi.VolumeCapability_AccessMode_MULTI_NODE_MULTI_WRITER},
+	}
+	switch volume := os.Args[3]; os.Args[2] {
+	case "create":
+		var response *csi.CreateVolumeResponse
+		response, err = controller.CreateVolume(ctx, &csi.CreateVolumeRequest{Name: volume, VolumeCapabilities: []*csi.VolumeCapability{capability}})
+		fmt.Print(response.GetVolume().GetVolumeId())
+	case "delete":
+		_, err = controller.DeleteVolume(ctx, &csi.DeleteVolumeRequest{VolumeId: volume})
+	case "publish":
+		_, err = node.NodePublishVolume(ctx, &csi.NodePublishVolumeRequest{VolumeId: volume, TargetPath: os.Args[4], VolumeCapability: capability})
+	case "unpublish":
+		_, err = node.NodeUnpublishVolume(ctx, &csi.NodeUnpublishVolumeRequest{VolumeId: volume, TargetPath: os.Args[4]})
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+"""
+
+
+@contextlib.contextmanager
+def run_driver(cluster: DevCluster) -> Iterator[Callable[..., subprocess.CompletedProcess[str]]]:
+    """Starts `kivo csi`, and yields a function that runs the CSI client with the given arguments."""
+    client = build_go_program(cluster, CSI_CLIENT_SOURCE)
+    endpoint = f"unix://{cluster.scratch}/csi.sock"
+    config = cluster.directory / "clients" / "east" / "client.yaml"
+    driver = subprocess.Popen([KIVO, "csi", "--config", config, "--endpoint", endpoint, "--node-id", "worker", "--log-level", "error"])
+    try:
+        yield functools.partial(cluster.run_command, client, endpoint)
+    finally:
+        driver.kill()
+        driver.wait()
