@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -69,6 +70,19 @@ func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSe
 	return cached.groups
 }
 
+// addMappedGroup returns groups with that of inode if the caller has CAP_FSETID in a user namespace that maps inode, as in in_group_or_capable.
+func (handler *handler) addMappedGroup(groups *client.GroupSet, inode client.Inode) *client.GroupSet {
+	threadID := handler.prefix.Header.Pid
+	if capabilities, _ := readThreadStatus(threadID).getCapabilities(); groups == nil || capabilities&(1<<unix.CAP_FSETID) == 0 {
+		return groups
+	}
+	current, err := handler.inodes.GetPermissions(handler.ctx, inode)
+	if err != nil || !groups.Excludes(current.GID) || len(handler.selectMappedInodes(threadID, []client.Inode{inode})) == 0 {
+		return groups
+	}
+	return client.NewGroupSet(append(slices.Clone(groups.Ids), current.GID))
+}
+
 // addClearing makes change clear the set-ID bits for the caller of the request. It reports whether inode is known to have such bits.
 func (handler *handler) addClearing(inode client.Inode, change *client.AttributeChange) (hasPrivileges bool) {
 	mode, _ := handler.cache.attributes.getModeAndParent(inode)
@@ -77,7 +91,7 @@ func (handler *handler) addClearing(inode client.Inode, change *client.Attribute
 		change.RetainingGroups = handler.getRetainingGroups(groupsLifetime)
 		return posix.ClearPrivileges(mode) != mode
 	}
-	change.RetainingGroups = handler.getRetainingGroups(0)
+	change.RetainingGroups = handler.addMappedGroup(handler.getRetainingGroups(0), handler.aliases.getInode(inode))
 	if latest, _ := handler.cache.attributes.getPermissions(inode); change.RetainingGroups.Excludes(latest.gid) {
 		// The bit may be in a buffered mode, which RetainingGroups does not affect. After an error the commit decides alone.
 		current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.getInode(inode))
