@@ -7,4 +7,6 @@
 - **Why it stays.** A mount that returns within 40 s keeps its open unlinked files, and the cluster cannot tell whether it has any.
   Within that time a full volume can only delete data that may be in use, fail the save with `ENOSPC`, or wait. Each breaks a promise, and only waiting loses nothing.
   Registering every open in the log would avoid the choice, at a commit per `open`. That was not attempted.
+- **Failed attempt** (not committed). Collection waited 10 s for the return instead of 30 s. The save took 25 s instead of 44 s, and the script passed.
+  But a mount that was cut off for 30 s then got `ESTALE` from its open unlinked file, which it reads correctly without the change (one run each).
 - **Test.** `regression/data/departed_mount_delays_free_space.py`, an expected failure.

@@ -16,3 +16,14 @@ Such a region's calls remain slow, because each step is a round trip. These are 
 | 0.75 s | 6 s | 12 s | 1.6 s |
 | 1.2 s | 8 s | 21 s | 2.5 s |
 | 2 s | 18 s | 43 s | 3.2 s |
+
+## A save still takes over 30 s (open)
+
+`consensus/distant_region_saves_over_30_seconds` is expected to fail. Its round trip of 4 s exceeds the lease term, so each lease has expired when it arrives.
+Two attempts failed, and neither was committed. These are three consecutive saves through a mount, in one run each:
+
+| Build | `open` | `write` | `close` | Why it is rejected |
+|---|---|---|---|---|
+| Unchanged | 22-25 s | 12 s | 8 s | |
+| A write keeps a lease that expired during its registration | 22-25 s | 8 s | 8 s | It is still too slow, and fails `TestPinUsesNoLeaseThatExpiredDuringItsRegistration`. |
+| A lease term of 6 s | 8-14 s | 0-8 s | 8 s | The first save still took 30.4 s. By reasoning, it doubles each wait for a silent holder, and breaks the 3 s of promise 4. |
