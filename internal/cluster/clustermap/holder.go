@@ -46,3 +46,8 @@ func (holder *Holder) Update(clusterMap *clusterpb.ClusterMap) bool {
 		}
 	}
 }
+
+// Reset publishes clusterMap whatever its version. It is for an observer that has held the map of a discarded history, and never for a node.
+func (holder *Holder) Reset(clusterMap *clusterpb.ClusterMap) {
+	close(holder.current.Swap(&publication{clusterMap, make(chan struct{})}).superseded)
+}

@@ -4,12 +4,17 @@ package health
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/cluster/pki"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
@@ -22,16 +27,19 @@ const (
 
 // Collector asks nodes for their reports. It needs an admin certificate.
 type Collector struct {
-	// Pool and ClusterMap follow the newest map that any node has reported.
+	// Pool and ClusterMap follow the newest map that a node of the current history has reported.
 	Pool       *transport.Pool
 	ClusterMap *clustermap.Holder
 	clusterID  string
+	initialMap *clusterpb.ClusterMap
 }
 
 // result is a node's report, or the reason why there is none.
 type result struct {
 	report *statuspb.Report
 	err    error
+	// isExcluded is set by markExcludedNodes.
+	isExcluded bool
 }
 
 // NewCollector returns a collector, which must be closed.
@@ -44,7 +52,7 @@ func NewCollector(endpoint transport.Endpoint) (*Collector, error) {
 		return nil, fmt.Errorf("the configuration has the certificate of %s: expected an admin certificate, as in admin.yaml", identity)
 	}
 	holder := clustermap.NewHolder(initialMap)
-	return &Collector{Pool: transport.NewPool(endpoint, holder.Get), ClusterMap: holder, clusterID: endpoint.Cluster.ID}, nil
+	return &Collector{Pool: transport.NewPool(endpoint, holder.Get), ClusterMap: holder, clusterID: endpoint.Cluster.ID, initialMap: initialMap}, nil
 }
 
 // Close closes the collector's connections.
@@ -64,9 +72,23 @@ func (collector *Collector) GetStatus(ctx context.Context) *Status {
 			}
 		}
 		requests.Wait()
+		collector.adoptMap(results)
 		if collector.ClusterMap.Get() == clusterMap {
 			return newStatus(collector.clusterID, clusterMap, results)
 		}
+	}
+}
+
+// adoptMap publishes the newest map of the nodes that are not excluded. Only a quorum of the control log can lower the version.
+func (collector *Collector) adoptMap(results map[volume.NodeID]*result) {
+	hasQuorum, newest := markExcludedNodes(results), collector.initialMap
+	for _, node := range slices.Sorted(maps.Keys(results)) {
+		if reported := results[node].report.GetClusterMap(); !results[node].isExcluded && reported.GetVersion() > newest.Version {
+			newest = reported
+		}
+	}
+	if !collector.ClusterMap.Update(newest) && hasQuorum && !proto.Equal(newest, collector.ClusterMap.Get()) {
+		collector.ClusterMap.Reset(newest)
 	}
 }
 
@@ -97,6 +119,5 @@ func (collector *Collector) requestReport(ctx context.Context, node volume.NodeI
 	if err := clustermap.Validate(report.GetClusterMap()); err != nil {
 		return nil, fmt.Errorf("node reported an invalid cluster map: %w", err)
 	}
-	collector.ClusterMap.Update(report.GetClusterMap())
 	return report, nil
 }

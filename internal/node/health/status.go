@@ -65,7 +65,9 @@ func newStatus(clusterID string, clusterMap *clusterpb.ClusterMap, results map[v
 	cluster := &Status{ClusterID: clusterID, Problems: []string{}, Warnings: []string{}}
 	// clusterMap may come from an earlier poll of a node that has since discarded its history.
 	for _, outcome := range results {
-		cluster.MapVersion = max(cluster.MapVersion, outcome.report.GetClusterMap().GetVersion())
+		if !outcome.isExcluded {
+			cluster.MapVersion = max(cluster.MapVersion, outcome.report.GetClusterMap().GetVersion())
+		}
 	}
 	cluster.MapVersion = cmp.Or(cluster.MapVersion, clusterMap.GetVersion())
 	for _, name := range clusterMap.GetRegions() {
@@ -82,10 +84,15 @@ func newStatus(clusterID string, clusterMap *clusterpb.ClusterMap, results map[v
 		}
 		region.NodeCount++
 		isUsed := clustermap.CountMemberships(clustermap.GetPlacements(clusterMap), node.ID) > 0
-		if outcome.err != nil {
+		otherRegions := volume.AllRegions.Without(volume.Region(member.GetRegion()))
+		switch {
+		case outcome.err != nil:
 			message := fmt.Sprintf("%s: unreachable: %s", node.Name, status.Convert(outcome.err).Message())
-			cluster.addProblems([]string{message}, volume.AllRegions.Without(volume.Region(member.GetRegion())), isUsed)
-		} else {
+			cluster.addProblems([]string{message}, otherRegions, isUsed)
+		case outcome.isExcluded:
+			cluster.addProblems([]string{node.Name + ": has another history than the quorum of the control log"}, otherRegions, isUsed)
+			cluster.addReport(&node, region, outcome.report, isUsed)
+		default:
 			cluster.addReport(&node, region, outcome.report, isUsed || member.GetState() != clusterpb.NodeState_NODE_STATE_OUT)
 		}
 		cluster.Nodes = append(cluster.Nodes, node)

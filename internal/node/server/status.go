@@ -16,6 +16,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
 	"github.com/kivane/kivo/internal/process/version"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -106,6 +107,11 @@ func (service statusService) GetReport(ctx context.Context, _ *statuspb.ReportRe
 		ClusterMap:        node.ClusterMap.Get(),
 		Hub:               uint32(node.Mesh.Hub()),
 		Sections:          make([]*statuspb.Section, len(node.statusSources)),
+	}
+	raftStatus := node.raftHost.GetStatus()
+	report.HasControlQuorum = raftStatus.GetGroup(raftgroup.ControlGroup).IsCaughtUp
+	for _, peer := range raftStatus.RejectedNodes {
+		report.RejectedNodes = append(report.RejectedNodes, uint32(peer))
 	}
 	for region := range volume.Region(volume.RegionCount) {
 		report.RegionRoundTrips = append(report.RegionRoundTrips, int64(node.Mesh.RegionRoundTrip(region)))

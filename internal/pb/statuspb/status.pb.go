@@ -67,8 +67,12 @@ type Report struct {
 	// Nanoseconds to each region, indexed by region. 0 means no working link.
 	RegionRoundTrips []int64    `protobuf:"varint,5,rep,packed,name=region_round_trips,json=regionRoundTrips,proto3" json:"region_round_trips,omitempty"`
 	Sections         []*Section `protobuf:"bytes,6,rep,name=sections,proto3" json:"sections,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node's replica of the control log has a leader and is caught up.
+	HasControlQuorum bool `protobuf:"varint,7,opt,name=has_control_quorum,json=hasControlQuorum,proto3" json:"has_control_quorum,omitempty"`
+	// The peers that the node knows to have another history.
+	RejectedNodes []uint32 `protobuf:"varint,8,rep,packed,name=rejected_nodes,json=rejectedNodes,proto3" json:"rejected_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -139,6 +143,20 @@ func (x *Report) GetRegionRoundTrips() []int64 {
 func (x *Report) GetSections() []*Section {
 	if x != nil {
 		return x.Sections
+	}
+	return nil
+}
+
+func (x *Report) GetHasControlQuorum() bool {
+	if x != nil {
+		return x.HasControlQuorum
+	}
+	return false
+}
+
+func (x *Report) GetRejectedNodes() []uint32 {
+	if x != nil {
+		return x.RejectedNodes
 	}
 	return nil
 }
@@ -264,7 +282,7 @@ var File_internal_pb_statuspb_status_proto protoreflect.FileDescriptor
 const file_internal_pb_statuspb_status_proto_rawDesc = "" +
 	"\n" +
 	"!internal/pb/statuspb/status.proto\x12\vkivo.status\x1a'internal/pb/clusterpb/cluster_map.proto\"\x0f\n" +
-	"\rReportRequest\"\xfe\x01\n" +
+	"\rReportRequest\"\xd3\x02\n" +
 	"\x06Report\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x02 \x01(\x03R\x11uptimeNanoseconds\x129\n" +
@@ -272,7 +290,9 @@ const file_internal_pb_statuspb_status_proto_rawDesc = "" +
 	"clusterMap\x12\x10\n" +
 	"\x03hub\x18\x04 \x01(\rR\x03hub\x12,\n" +
 	"\x12region_round_trips\x18\x05 \x03(\x03R\x10regionRoundTrips\x120\n" +
-	"\bsections\x18\x06 \x03(\v2\x14.kivo.status.SectionR\bsections\"\xaa\x03\n" +
+	"\bsections\x18\x06 \x03(\v2\x14.kivo.status.SectionR\bsections\x12,\n" +
+	"\x12has_control_quorum\x18\a \x01(\bR\x10hasControlQuorum\x12%\n" +
+	"\x0erejected_nodes\x18\b \x03(\rR\rrejectedNodes\"\xaa\x03\n" +
 	"\aSection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1a\n" +

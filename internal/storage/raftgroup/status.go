@@ -17,6 +17,8 @@ type Status struct {
 	ConflictingNodes []volume.NodeID `json:"conflicting_nodes,omitempty"`
 	// TrustedNodes are the peers that are known to share the disk's history.
 	TrustedNodes []volume.NodeID `json:"trusted_nodes,omitempty"`
+	// RejectedNodes are the peers that are known to have another history.
+	RejectedNodes []volume.NodeID `json:"rejected_nodes,omitempty"`
 	// WasRolledBack is set once a peer has proved to this run that the disk is an old copy.
 	WasRolledBack bool `json:"was_rolled_back"`
 	// DiskGeneration rises whenever the disk is found empty or rolled back, or an operator overrides its disk validation.
@@ -84,6 +86,8 @@ func (node *Node) publishStatus() {
 	for _, peer := range node.peers.getOtherNodes() {
 		if peer.isTrusted() {
 			status.TrustedNodes = append(status.TrustedNodes, peer.id)
+		} else if peer.isConflicting || peer.isAbandoned() {
+			status.RejectedNodes = append(status.RejectedNodes, peer.id)
 		}
 	}
 	for _, slot := range node.slots {
