@@ -93,9 +93,10 @@ func (validator *diskValidator) resolveConflicts() (isStale bool) {
 	return isStale
 }
 
-// refreshAnswers asks all peers again while a conflict is undecided.
+// refreshAnswers asks all peers again while a conflict is undecided, or a witness is awaited.
+// A disk that is not validated sends no position, so only a new answer tells it that the peers have abandoned it.
 func (validator *diskValidator) refreshAnswers() {
-	if len(validator.conflictingNodes) > 0 {
+	if len(validator.conflictingNodes)+len(validator.awaitedNodes) > 0 {
 		for _, peer := range validator.peers.getOtherNodes() {
 			validator.peers.requestDiskValidation(peer)
 		}

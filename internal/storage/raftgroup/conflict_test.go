@@ -7,6 +7,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 func TestRunningDiskIsStaleOnlyIfItsTrustedPeersConfirm(t *testing.T) {
@@ -31,4 +32,55 @@ func TestRunningDiskIsStaleOnlyIfItsTrustedPeersConfirm(t *testing.T) {
 
 	westPeer.isVerified, europePeer.isVerified = false, false
 	require.Equal(t, localDiskStale, node.validator.decideConflict(added))
+}
+
+// newValidatedFixture returns a follower with an initialized disk, and an answer from each peer.
+func newValidatedFixture(t *testing.T) *nodeFixture {
+	fixture := newFollowerFixture(t)
+	fixture.node.shared.disk.record.IsInitialized = true
+	for _, peer := range fixture.node.peers.getOtherNodes() {
+		peer.answer = &raftgrouppb.DiskValidationResponse{}
+	}
+	return fixture
+}
+
+// receiveAnswer delivers the answer of an initialized disk to the node's current boot.
+func (fixture *nodeFixture) receiveAnswer(sender volume.NodeID, answer *raftgrouppb.DiskValidationResponse) {
+	disk := &fixture.node.shared.disk
+	answer.BootNonce, answer.InitialMapDigest, answer.IsInitialized = disk.getBootNonce(), disk.record.InitialMapDigest, true
+	fixture.node.Receive(fixture.now, sender, &raftgrouppb.Envelope{DiskValidationResponse: answer})
+}
+
+func TestAbandonedPeerIsVerifiedOnceItAnswersInANewGeneration(t *testing.T) {
+	fixture := newValidatedFixture(t)
+	abandoned := fixture.node.peers.getPeer(west)
+	abandoned.isVerified = false
+	fixture.node.validator.abandonPeer(abandoned)
+	fixture.receiveAnswer(west, &raftgrouppb.DiskValidationResponse{})
+	require.False(t, fixture.node.peers.canExchange(abandoned))
+	fixture.receiveAnswer(west, &raftgrouppb.DiskValidationResponse{Generation: 1})
+	require.True(t, fixture.node.peers.canExchange(abandoned))
+}
+
+func TestNodeThatAwaitsAWitnessAsksVerifiedPeersAgain(t *testing.T) {
+	fixture := newValidatedFixture(t)
+	fixture.advanceNode()
+	fixture.node.validator.awaitedNodes = []volume.NodeID{europe}
+	fixture.node.validator.refreshAnswers()
+	require.NotNil(t, fixture.node.peers.getPeer(west).urgent.envelope.GetDiskValidationRequest())
+}
+
+func TestForeignPeerIsAbandonedOnlyForAConflictWithItsCurrentGeneration(t *testing.T) {
+	fixture := newValidatedFixture(t)
+	foreign := fixture.node.peers.getPeer(4)
+	foreign.witness.IsForeign = true
+	for _, generation := range []uint64{0, 1, 1} {
+		require.False(t, foreign.isAbandoned())
+		fixture.now = fixture.now.Add(quorumLossDelay)
+		for _, trusted := range []volume.NodeID{west, europe} {
+			fixture.receiveAnswer(trusted, &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}})
+		}
+		fixture.receiveAnswer(foreign.id, &raftgrouppb.DiskValidationResponse{Generation: generation})
+	}
+	require.True(t, foreign.isAbandoned())
 }

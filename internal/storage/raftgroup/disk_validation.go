@@ -70,6 +70,11 @@ type peerDiskValidation struct {
 	// requestTime is when the peer's boot with requestNonce first asked for an answer.
 	requestNonce uint64
 	requestTime  time.Time
+	// foreignTime is when the peer, while foreign, first answered with foreignGeneration.
+	foreignGeneration uint64
+	foreignTime       time.Time
+	// answerTime is when answer arrived.
+	answerTime time.Time
 }
 
 // admitEnvelope handles the fields of envelope that concern disks, and reports whether the others may be used.
@@ -131,10 +136,14 @@ func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrou
 		}
 	}
 	answer := envelope.DiskValidationResponse
-	if answer == nil || answer.BootNonce != validator.shared.disk.getBootNonce() || validator.isWritingDisk || sender.isAbandoned() {
+	if answer == nil || answer.BootNonce != validator.shared.disk.getBootNonce() || validator.isWritingDisk {
 		return
 	}
-	if sender.isVerified && !answer.IsInitialized || sender.witness.IsForeign && !validator.admitForeignPeer(sender) {
+	// The answer of a rebuilt disk counts. Two nodes that have abandoned each other send no position before they have used one.
+	if sender.isAbandoned() && (!answer.IsInitialized || answer.Generation < sender.witness.RelayedPosition.GetGeneration()) {
+		return
+	}
+	if sender.isVerified && !answer.IsInitialized || sender.witness.IsForeign && !validator.admitForeignPeer(sender, answer.Generation) {
 		return
 	}
 	if answer.InitialMapDigest != validator.shared.disk.record.InitialMapDigest {
@@ -145,6 +154,7 @@ func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrou
 	}
 	record, wasConflicting := validator.shared.disk.record, sender.isConflicting
 	sender.answer, sender.answerMap = answer, cmp.Or(envelope.ClusterMap, validator.shared.InitialMap)
+	sender.answerTime = validator.shared.now
 	sender.isConflicting = answer.IsInitialized && (hasLostState(record, answer.Position) || hasLostState(record, answer.RelayedPosition))
 	sender.isVerified = answer.IsInitialized && !sender.isConflicting
 	validator.advance()

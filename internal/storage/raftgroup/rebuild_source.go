@@ -137,16 +137,21 @@ func (validator *diskValidator) excludeOtherHistories(source *peerHistory) {
 }
 
 // admitForeignPeer reports whether a trusted peer has verified foreign, whose answer may then be used.
-func (validator *diskValidator) admitForeignPeer(foreign *peer) bool {
+func (validator *diskValidator) admitForeignPeer(foreign *peer, generation uint64) bool {
 	trusted := slices.DeleteFunc(validator.peers.getOtherNodes(), func(other *peer) bool { return !other.isTrusted() })
 	if slices.ContainsFunc(trusted, func(other *peer) bool { return other.hasVerified(foreign) }) {
 		foreign.witness.IsForeign = false
 		validator.storeWitnessRecord(foreign)
 		return true
 	}
+	if foreign.foreignTime.IsZero() || foreign.foreignGeneration != generation {
+		foreign.foreignGeneration, foreign.foreignTime = generation, validator.shared.now
+	}
 	conflictingRegions := make(map[uint32]bool)
 	for _, other := range trusted {
-		if validator.peers.requestDiskValidation(other); slices.Contains(other.answer.GetConflictingNodes(), uint32(foreign.id)) {
+		// An earlier answer may report a conflict with a generation that foreign has since discarded.
+		isCurrent := other.answerTime.Sub(foreign.foreignTime) >= quorumLossDelay
+		if validator.peers.requestDiskValidation(other); isCurrent && slices.Contains(other.answer.GetConflictingNodes(), uint32(foreign.id)) {
 			conflictingRegions[validator.getRegion(other.id)] = true
 		}
 	}
