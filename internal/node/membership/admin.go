@@ -26,22 +26,26 @@ func FormatState(state clusterpb.NodeState) string {
 }
 
 // changeMap commits what change does to a copy of the newest map, and retries after a concurrent update.
+// The local map may be outdated, so the control log also confirms a map that change rejects or leaves as it is.
 func (service *Service) changeMap(ctx context.Context, change func(*clusterpb.ClusterMap) error) (*clusterpb.ClusterMap, error) {
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
 	for {
 		current, changed := service.config.ClusterMap.Watch()
 		next := current.CloneVT()
-		if err := change(next); err != nil || proto.Equal(next, current) {
-			return current, err
+		changeErr := change(next)
+		if changeErr != nil || proto.Equal(next, current) {
+			next = current
+		} else {
+			next.Version++
 		}
-		next.Version++
 		if err := clustermap.Validate(next); err != nil {
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
 		err := service.config.ControlLog.UpdateClusterMap(ctx, next)
-		if err == nil {
-			return next, nil
+		// The control log does not store version 1, so its answer then shows only that this node is not cut off.
+		if err == nil || next.Version == 1 && errors.Is(err, control.ErrVersionConflict) && service.config.ClusterMap.Get() == current {
+			return next, changeErr
 		}
 		if errors.Is(err, control.ErrVersionConflict) {
 			select {

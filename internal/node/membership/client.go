@@ -70,12 +70,17 @@ func callAnyNode[Request, Response any](
 ) (Response, error) {
 	isUnavailable := func(code codes.Code) bool { return code == codes.Unavailable || code == codes.DeadlineExceeded }
 	isFinal := func(code codes.Code) bool { return !isUnavailable(code) && code != codes.NotFound }
+	var lastNode volume.NodeID
 	response, failures := transport.CallAnyNode(client.reachable, transport.NoHedging, isFinal, func(node volume.NodeID) (Response, error) {
+		lastNode = node
 		attemptCtx, cancel := context.WithTimeout(ctx, updateTimeout+2*reportTimeout)
 		defer cancel()
 		return method(membershippb.NewMembershipAdminClient(client.collector.Pool.Get(node, transport.ClassMetadata)), attemptCtx, request)
 	})
 	if failures == nil {
+		// A node that is cut off takes updateTimeout to fail, so the next call starts at the node that answered.
+		index := slices.Index(client.reachable, lastNode)
+		client.reachable = slices.Concat(client.reachable[index:], client.reachable[:index])
 		if clusterMap, isMap := any(response).(*clusterpb.ClusterMap); isMap && clustermap.Validate(clusterMap) == nil {
 			client.collector.ClusterMap.Update(clusterMap)
 		}

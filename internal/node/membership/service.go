@@ -26,7 +26,7 @@ const (
 // ControlLog stores the cluster map.
 type ControlLog interface {
 	IsLeader() bool
-	// UpdateClusterMap commits next if the current version is next.Version-1.
+	// UpdateClusterMap commits next if the current version is next.Version-1. It also succeeds if next is the current map.
 	UpdateClusterMap(ctx context.Context, next *clusterpb.ClusterMap) error
 }
 
