@@ -46,7 +46,7 @@ func (service *Service) TrustDisk(ctx context.Context, _ *membershippb.TrustDisk
 // canVote includes a replica that waits too, because it starts with this call or a further one.
 func canVote(report *membershippb.NodeReport, group raftgroup.GroupID) bool {
 	return slices.ContainsFunc(report.GetReplicas(), func(replica *membershippb.ReplicaReport) bool {
-		return replica.Group == uint32(group) && (replica.IsSettledVoter || replica.IsUnconfirmed)
+		return replica.Group == uint32(group) && (replica.IsVoter || replica.IsUnconfirmed)
 	})
 }
 

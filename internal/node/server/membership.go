@@ -68,6 +68,7 @@ func (node *Node) getMembershipReport() *membershippb.NodeReport {
 	for _, group := range raftStatus.Groups {
 		report.Replicas = append(report.Replicas, &membershippb.ReplicaReport{
 			Group: uint32(group.ID), IsCaughtUp: group.IsCaughtUp, IsSettledVoter: group.IsSettledVoter(), IsUnconfirmed: group.IsUnconfirmed,
+			IsVoter: group.IsVoter && !group.IsJoint,
 		})
 	}
 	return report

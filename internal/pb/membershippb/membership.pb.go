@@ -244,6 +244,8 @@ type ReplicaReport struct {
 	IsSettledVoter bool `protobuf:"varint,3,opt,name=is_settled_voter,json=isSettledVoter,proto3" json:"is_settled_voter,omitempty"`
 	// The replica is stored, and waits for another node to confirm its disk.
 	IsUnconfirmed bool `protobuf:"varint,4,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// The replica votes, and its configuration is not joint. Unlike is_settled_voter, this needs no leader's confirmation.
+	IsVoter       bool `protobuf:"varint,5,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *ReplicaReport) GetIsSettledVoter() bool {
 func (x *ReplicaReport) GetIsUnconfirmed() bool {
 	if x != nil {
 		return x.IsUnconfirmed
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetIsVoter() bool {
+	if x != nil {
+		return x.IsVoter
 	}
 	return false
 }
@@ -754,13 +763,14 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\n" +
 	" \x01(\x04R\tfreeBytes\x122\n" +
-	"\x15placement_group_bytes\x18\v \x03(\x04R\x13placementGroupBytes\"\x98\x01\n" +
+	"\x15placement_group_bytes\x18\v \x03(\x04R\x13placementGroupBytes\"\xb3\x01\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
 	"isCaughtUp\x12(\n" +
 	"\x10is_settled_voter\x18\x03 \x01(\bR\x0eisSettledVoter\x12%\n" +
-	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\">\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\x12\x19\n" +
+	"\bis_voter\x18\x05 \x01(\bR\aisVoter\">\n" +
 	"\x10BootstrapRequest\x12*\n" +
 	"\x11may_create_volume\x18\x01 \x01(\bR\x0fmayCreateVolume\"V\n" +
 	"\x0eBootstrapState\x12%\n" +

@@ -98,6 +98,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.IsCaughtUp = m.IsCaughtUp
 	r.IsSettledVoter = m.IsSettledVoter
 	r.IsUnconfirmed = m.IsUnconfirmed
+	r.IsVoter = m.IsVoter
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -489,6 +490,16 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsVoter {
+		i--
+		if m.IsVoter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsUnconfirmed {
 		i--
@@ -998,6 +1009,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsUnconfirmed {
+		n += 2
+	}
+	if m.IsVoter {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1728,6 +1742,26 @@ func (m *ReplicaReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUnconfirmed = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

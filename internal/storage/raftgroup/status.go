@@ -51,6 +51,8 @@ type GroupStatus struct {
 	Learners   []volume.NodeID `json:"learners,omitempty"`
 	// IsSwapPending is set while an election may need a replaced voter, now or after a crash.
 	IsSwapPending bool `json:"is_swap_pending,omitempty"`
+	// IsJoint is set while the configuration has outgoing voters.
+	IsJoint bool `json:"is_joint,omitempty"`
 	// Failure is set while a panic of the state machine keeps the replica stopped.
 	Failure *Failure `json:"failure,omitempty"`
 	// Followers is set on the leader.
@@ -105,6 +107,7 @@ func (node *Node) publishStatus() {
 
 func (replica *replica) fillStatus(status *GroupStatus, previous GroupStatus) {
 	status.IsVoter = slices.Contains(replica.configuration.GetVoters(), replica.id)
+	status.IsJoint = len(replica.configuration.GetOutgoingVoters()) > 0
 	status.Term, status.Leader = replica.record.Term, getReplicaNode(replica.leader)
 	status.CommitIndex = max(replica.record.CommitIndex, replica.leaderCommitIndex)
 	status.AppliedIndex = replica.handle.appliedIndex.Load()
