@@ -2,7 +2,6 @@ package mount_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -75,14 +74,9 @@ func TestKilledDaemonIsRestarted(t *testing.T) {
 		writeFile(t, cluster.west+"/dirty", []byte("saved"))
 		dirty := openFile(t, cluster.west+"/dirty", os.O_RDWR)
 
-		hasFailed := false
 		stopProbing := repeatInBackground(t, func(int) error {
-			// Only the one request that the dying daemon had read fails. The bare directory never shows.
+			// The next daemon answers the request that the dying one had read. The bare directory never shows.
 			_, err := os.Stat(cluster.west + "/clean")
-			if !hasFailed && (errors.Is(err, unix.ECONNABORTED) || errors.Is(err, supervisor.ErrRevalidation)) {
-				hasFailed = true
-				return nil
-			}
 			return err
 		})
 		_, err := dirty.WriteString("never")

@@ -94,13 +94,13 @@ func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *serv
 	}
 }
 
-// start resumes the lock requests that the previous daemon left unanswered, and begins to read.
+// start resumes the requests that the previous daemon left unanswered, and begins to read.
 func (server *server) start() error {
 	server.mu.Lock()
 	defer server.mu.Unlock()
 	prefixes := server.fileSystem.table.GetRequestPrefixes()
 	for index := range prefixes {
-		if !prefixes[index].IsLockRequest() {
+		if !prefixes[index].IsResumable() {
 			server.freePrefixIndexes = append(server.freePrefixIndexes, index)
 		} else if err := server.addWorkerLocked(index, true); err != nil {
 			return err
@@ -154,7 +154,7 @@ func (server *server) runWorker(worker *worker, hasRequest bool) {
 	prefix := worker.prefix.GetBytes()
 	readRequest := server.device.newReader(prefix, worker.input[len(prefix):])
 	for ; ; hasRequest = false {
-		size, err := len(prefix), error(nil)
+		size, err := int(worker.prefix.Header.Length), error(nil)
 		if !hasRequest {
 			size, err = readRequest()
 		}

@@ -16,12 +16,25 @@ const MaxRequestCount = 8192
 
 const (
 	opcodeLookup      = 1
+	opcodeGetAttr     = 3
+	opcodeReadLink    = 5
+	opcodeOpen        = 14
 	opcodeRead        = 15
 	opcodeWrite       = 16
+	opcodeStatFS      = 17
+	opcodeGetXattr    = 22
+	opcodeListXattr   = 23
+	opcodeOpenDir     = 27
+	opcodeReadDir     = 28
+	opcodeGetLock     = 31
 	opcodeSetLock     = 32
 	opcodeSetLockWait = 33
+	opcodeReadDirPlus = 44
+	opcodeSeek        = 46
 	// interruptBit is FUSE_INT_REQ_BIT, which turns the ID of a request into that of its interrupt.
 	interruptBit = 1
+	// maxResumableSize is that of a GETXATTR with the longest name, which exceeds a LOOKUP and a lock request.
+	maxResumableSize = unsafe.Sizeof(fuse.GetXAttrIn{}) + unix.NAME_MAX + 1
 )
 
 // ErrRevalidation fails a LOOKUP of a name that the kernel may have cached. On any other
@@ -44,8 +57,8 @@ type RequestPrefix struct {
 	// The other fields are those of a READ, and the offset, size and flags of a WRITE.
 	Offset          uint64
 	Size, ReadFlags uint32
-	// A lock request fits whole, so that the next daemon can serve it.
-	_ [unsafe.Sizeof(fuse.LkIn{}) - unsafe.Sizeof(fuse.InHeader{}) - 24]byte
+	// A resumable request fits whole, so that the next daemon can serve it.
+	_ [maxResumableSize - unsafe.Sizeof(fuse.InHeader{}) - 24]byte
 }
 
 // GetBytes returns the memory of prefix.
@@ -69,6 +82,20 @@ func (prefix *RequestPrefix) IsLockRequest() bool {
 	return opcode == opcodeSetLock || opcode == opcodeSetLockWait
 }
 
+// IsResumable reports whether the next daemon may serve the request as if it were still queued in the kernel.
+// That holds if it is whole, and has no effect that outlives a session. A READ is not: a restart drops the pages that it has locked or pinned.
+func (prefix *RequestPrefix) IsResumable() bool {
+	switch prefix.Header.Opcode {
+	case opcodeLookup, opcodeGetAttr, opcodeReadLink, opcodeStatFS, opcodeGetXattr, opcodeListXattr,
+		opcodeOpenDir, opcodeReadDir, opcodeReadDirPlus, opcodeGetLock, opcodeSeek:
+		return uintptr(prefix.Header.Length) <= maxResumableSize
+	case opcodeOpen:
+		return (*fuse.OpenIn)(unsafe.Pointer(prefix)).Flags&unix.O_TRUNC == 0
+	default:
+		return prefix.IsLockRequest()
+	}
+}
+
 // Clear hides the kind of the request from the supervisor and the next daemon. A READ must be cleared before its reply.
 func (prefix *RequestPrefix) Clear() { atomic.StoreUint32(&prefix.Header.Opcode, 0) }
 
@@ -87,11 +114,11 @@ func (table *HandleTable) AddRequestPrefix() (int, bool) {
 	return addIndex(&table.layout.requests.count, MaxRequestCount)
 }
 
-// ResetRequestPrefixes discards the prefixes of the previous daemon, except its unanswered lock requests.
+// ResetRequestPrefixes discards the prefixes of the previous daemon, except the requests that failRequests has left unanswered.
 func (table *HandleTable) ResetRequestPrefixes() {
 	prefixes := table.GetRequestPrefixes()
 	for index := range prefixes {
-		if !prefixes[index].IsLockRequest() {
+		if !prefixes[index].IsResumable() {
 			prefixes[index] = RequestPrefix{}
 		}
 	}
@@ -123,27 +150,30 @@ func (table *HandleTable) forgetReads() {
 
 // failRequests answers the requests that a daemon had read from device when it exited.
 //
-// With keepsLockRequests, those are left to the next daemon. They have no effect that outlives a session, and some
-// programs ignore their failure. EINTR would not restart them: fuse_setlk makes it ERESTARTSYS, which reaches a caller without a signal.
-func (table *HandleTable) failRequests(device *os.File, keepsLockRequests bool) error {
+// With allowsResumption, the resumable ones are left to the next daemon, since programs ignore a failed lock, and take a failed
+// lookup for an absent file. EINTR would restart none: fuse_setlk makes it ERESTARTSYS, which reaches a caller without a signal.
+// Only a lock request is left more than once. Any other may be what makes the daemons crash.
+func (table *HandleTable) failRequests(device *os.File, allowsResumption bool) error {
 	prefixes, isPending := table.GetRequestPrefixes(), make(map[uint64]bool)
 	for index := range prefixes {
 		prefix, unique, errno := &prefixes[index], prefixes[index].Header.Unique, unix.ECONNABORTED
-		if prefix.IsLockRequest() {
+		if prefix.Header.Opcode == opcodeLookup {
+			errno = ErrRevalidation
+		}
+		if prefix.IsResumable() {
 			// ENOENT shows that the request was answered. If it was interrupted instead, the kernel repeats the interrupt.
 			if !errors.Is(writeErrorReply(device, unique|interruptBit, unix.EAGAIN), unix.ENOENT) {
-				if isPending[unique] = unique != 0; keepsLockRequests {
+				if isPending[unique] = unique != 0; allowsResumption && (prefix.IsLockRequest() || !table.wasPending[unique]) {
 					continue
 				}
 			}
 			prefix.Clear()
-		} else if prefix.Header.Opcode == opcodeLookup {
-			errno = ErrRevalidation
 		}
 		if unique != 0 {
 			_ = writeErrorReply(device, unique, errno) // Fails if the daemon has answered the request.
 		}
 	}
+	table.wasPending = isPending
 	return table.Locks.revokeGrants(isPending)
 }
 

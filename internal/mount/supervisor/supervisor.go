@@ -2,7 +2,7 @@
 //
 // The supervisor process mounts, holds the FUSE descriptor and runs the daemon
 // as a child. When the daemon dies, the supervisor fails the requests that it had
-// read, except lock requests, and the kernel keeps the others queued for
+// read, except resumable ones, and the kernel keeps the others queued for
 // its successor. Two channels connect the processes: a [HandleTable] in shared
 // memory, which outlives the daemon, and a socket for notifications that can
 // block in the kernel. The supervisor never opens a regular file on the mount.
@@ -32,7 +32,7 @@ const (
 	maxThreadCount = 1 << 14
 	// killTimeout is how long after an unmount the supervisor kills a daemon that has not exited.
 	killTimeout = ShutdownTimeout + 2*time.Second
-	// lockRequestTimeout is how long lock requests outlast daemons that fail to start. Their callers cannot be killed meanwhile.
+	// lockRequestTimeout is how long lock requests and queries outlast daemons that fail to start. Their callers cannot be killed meanwhile.
 	lockRequestTimeout = 10 * time.Second
 )
 

@@ -37,6 +37,8 @@ type HandleTable struct {
 	originReading time.Duration
 	// requestScan is called for a deadline that the watchdog would miss.
 	requestScan func()
+	// wasPending has the IDs of the resumable requests that were unanswered at the last daemon's exit. Only the supervisor uses it.
+	wasPending map[uint64]bool
 }
 
 type tableLayout struct {
