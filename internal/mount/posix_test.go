@@ -206,7 +206,7 @@ func testXattrs(t *testing.T, cluster *testCluster) {
 	_, err := unix.Getxattr(target, "user.a", buffer)
 	require.ErrorIs(t, err, unix.ENODATA)
 	_, err = unix.Getxattr(target, "security.selinux", buffer)
-	require.ErrorIs(t, err, unix.ENOTSUP)
+	require.ErrorIs(t, err, unix.ENODATA)
 	value := generateData(1, len(buffer))
 	require.NoError(t, unix.Setxattr(source, "user.a", value, unix.XATTR_CREATE))
 	require.ErrorIs(t, unix.Setxattr(target, "user.a", nil, unix.XATTR_CREATE), unix.EEXIST)

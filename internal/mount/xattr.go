@@ -22,8 +22,6 @@ const (
 	systemPrefix = "system."
 	// trustedPrefix covers attributes whose names only root may list.
 	trustedPrefix = "trusted."
-	// selinuxAttribute is read by `ls -l` for each file until one reports ENOTSUP, so that is the error for an absent label.
-	selinuxAttribute = "security.selinux"
 	// locationAttribute is computed by the mount and not listed.
 	locationAttribute = systemPrefix + "kivo.location"
 	// commitAttribute is empty and not listed. Reading it commits the buffered changes, as syncfs would if the kernel forwarded it.
@@ -126,9 +124,6 @@ func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name 
 		return 0, fuse.ENOTSUP
 	default:
 		value, err = handler.inodes.GetXattr(handler.ctx, inode, name)
-		if name == selinuxAttribute && errors.Is(err, unix.ENODATA) {
-			return 0, fuse.ENOTSUP
-		}
 	}
 	if err != nil {
 		return 0, getStatus(err)
