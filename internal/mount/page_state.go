@@ -85,6 +85,12 @@ func (pages *pageState) isReusable() bool {
 	return pages.isTracked && pages.dropped == nil && !pages.isWritten && !pages.isStale()
 }
 
+// isCurrentUnderLeaseLocked reports whether the pages need no drop until the eviction of a mapping's write lease, which has not begun.
+func (pages *pageState) isCurrentUnderLeaseLocked() bool {
+	lease := pages.mapping.lease
+	return pages.isTracked && pages.dropped == nil && lease.coversAllPagesLocked() && !lease.isEvicting
+}
+
 func (pages *pageState) isChanging(now time.Time) bool {
 	return now.Sub(pages.recallTime) < quietTime || pages.appenderCount > 0
 }

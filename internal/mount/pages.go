@@ -185,9 +185,11 @@ func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *clien
 	pages := &node.pages
 	cache.observeVersionLocked(reply, file.inode, node, attributes)
 
+	// A drop would detach the pages that a direct read has pinned as its buffer.
+	keepsMappedPages := file.flags&syscall.O_TRUNC == 0 && pages.isCurrentUnderLeaseLocked()
 	var flags uint32
 	switch {
-	case !file.isReadable() || pages.isReusable():
+	case !file.isReadable() || pages.isReusable() || keepsMappedPages:
 		flags = fuse.FOPEN_KEEP_CACHE
 	case pages.readerCount == 0:
 		// The kernel drops the pages before open returns. Until that is confirmed, other opens must do so too.
@@ -197,7 +199,7 @@ func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *clien
 		cache.startDropLocked(file.inode, node)
 	}
 	file.isDropUnconfirmed, file.isCreator = flags == 0, isCreated
-	if cache.isMappable(file) {
+	if cache.isMappable(file) && !keepsMappedPages {
 		// Pages that were filled without the write lease must not become dirty.
 		flags = 0
 	}
