@@ -7,4 +7,9 @@
 - Fix: for the SETATTR of a hidden user other than 0, an inferred capability counts only while the inode has the user and group that the kernel was given.
 - Test: `mount/hidden_namespace_root_takes_foreign_file`.
 - Cost (reasoned): one read of the permissions for such a call. It gets `EPERM` if another mount has changed the owner, even to a mapped one.
-- Left open (by reading): hidden user 0 keeps the exemption, also in a namespace that maps it. So does a hidden caller with `--idmap`, whose user is unknown.
+- Second fix: hidden user 0 had kept the exemption, also in a namespace that maps it, and so had every hidden caller with `--idmap`. There a former owner's `fchmod` succeeded (measured).
+  Now the capability of any hidden caller counts only for IDs that the kernel has found mapped: those of its copy, and those that the call assigns.
+  So two containers can still run the same `chown`. A refused call by path is repeated through `ESTALE`, now also with `--idmap`.
+- Its tests: `mount/hidden_host_root_takes_unmapped_file`, `TestPermissionsOfHiddenCallers`.
+- Its cost (measured): the real root, if hidden, gets `EPERM` for an open inode that another mount has given to other IDs, until an `fstat`. Its request
+  equals that of the namespace's root, and the kernel repeats no call on a descriptor, so one of the two must get the wrong answer.

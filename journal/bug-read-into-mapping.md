@@ -18,6 +18,6 @@ An independent test of the mount found that `pread` into a shared mapping left t
 - **Slow check.** That test also found that a thread's first read parsed `/proc/PID/maps` once for each retained drop: 2.9 s after 2,500 files. It now does so once (`closed_mappings_slow_every_first_read`).
 - **Open.** A read with an unknown buffer is lost if it starts during the drop or outlasts its wait (`recall_loses_hidden_read_into_mapping`).
   The daemon gets no request for a direct read from another file system, and no notification reports a pin; `recall_loses_foreign_read_into_mapping` shows that.
-  The kernel also drops pages itself, before any request: in `fuse_direct_io` for a write to them (`local_write_loses_read_into_mapping`), and in `fuse_file_mmap` for another mapping of the file. So does an `O_RDWR` open, by the daemon's choice.
+  The kernel also drops pages itself, before any request: in `fuse_direct_io` for a write to them (`local_write_loses_read_into_mapping`), and in `fuse_file_mmap` for another mapping of the file. An `O_RDWR` open [no longer does](bug-open-loses-read-into-mapping.md).
 - **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `read_into_mapping`; `TestCallsSurviveConcurrentRecalls`; the scripts `lock_handover_loses_read_into_mapping` and `recall_loses_read_into_mapping`.
 - **Cost (reasoned).** Each `stat` of a file with mapped stores is a request. A recall of a mapped file can take 1 s longer.

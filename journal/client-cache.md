@@ -159,7 +159,7 @@ With a million entries, `ls -lU` from europe listed about 3,400 entries per seco
 | Cause | Change | Before | After |
 |---|---|---|---|
 | A replica evicted subleases at random, including those of the page being listed | Evict the older half of a sample | 14 metadata requests per 100 entries | 0.3 |
-| `ls` asks each file for `security.selinux` until one says `ENOTSUP` | Answer that for an absent label | one `GETXATTR` per entry | 2 in all |
+| `ls` asks each file for `security.selinux` until one says `ENOTSUP` | Answer that for an absent label; [undone](bug-absent-selinux-label.md) later | one `GETXATTR` per entry | 2 in all |
 | The evictions filled the mount's 1,024 recall buckets, so `READDIRPLUS` gave zero timeouts | 65,536 buckets | 30 `LOOKUP`s per 100 entries | 0.8 |
 
 Together they give about 13,000 entries per second. What remains is spread over the kernel, the notifications of evicted
