@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kivane/kivo/client"
 )
@@ -24,6 +25,9 @@ import (
 
 // copyFallbackTime is how long that lasts. It bounds the records, and the effect on callers without a process ID.
 const copyFallbackTime = time.Minute
+
+// maxRecentCreatorCount bounds the files whose creator is remembered after their first change.
+const maxRecentCreatorCount = 4096
 
 var errCopyRefused = fmt.Errorf("the file has lost writes, and the process may be copying it after a failed rename or link: %w", syscall.EIO)
 
@@ -113,18 +117,52 @@ func (creator *exclusiveCreator) expectsReopen(now time.Time) bool {
 	return creator.file.startedChanges == 0
 }
 
-// recordCreator follows each open. PHP's tempnam closes the file that it has created, and the program opens it again.
-// So until the creating descriptor has changed the file, the next writable one of its process counts as creating too.
-func (handler *handler) recordCreator(file *openFile, isExclusiveCreate bool) {
+// recentCreator is an exclusiveCreator with a process ID. It outlasts the changes of the file, and its node.
+type recentCreator struct {
+	process processIdentity
+	expiry  time.Time
+}
+
+func newCreatorCache() *lru.Cache[client.Inode, recentCreator] {
+	// New fails only for a size below 1.
+	cache, _ := lru.New[client.Inode, recentCreator](maxRecentCreatorCount)
+	return cache
+}
+
+// findCreator returns the process whose open of file counts as creating. Callers without a process ID are all equal,
+// so theirs counts only before the first change, and not for an append to a file that lacks the private mode of mkstemp:
+// log rotation creates such files for other processes.
+func (handler *handler) findCreator(file *openFile) (_ processIdentity, isFound bool) {
+	if !file.isWritable() {
+		return processIdentity{}, false
+	}
+	if recent, isRecent := handler.recentCreators.Peek(handler.getFileInode(file)); isRecent && time.Now().Before(recent.expiry) {
+		return recent.process, true
+	}
 	previous := file.node.creator.Load()
-	if !isExclusiveCreate && (!file.isWritable() || !previous.expectsReopen(time.Now())) {
+	if !previous.expectsReopen(time.Now()) {
+		return processIdentity{}, false
+	}
+	mode, _ := handler.cache.attributes.getModeAndParent(file.inode)
+	isPrivate := mode&(syscall.S_IRWXG|syscall.S_IRWXO) == 0
+	return previous.process, previous.process.id != 0 || !file.isAppender() || isPrivate
+}
+
+// recordCreator follows each open. PHP's tempnam closes the file that it has created, and the program opens it again.
+// So a later writable descriptor of its process counts as creating too.
+func (handler *handler) recordCreator(file *openFile, isExclusiveCreate bool) {
+	previous, isReopen := handler.findCreator(file)
+	if !isExclusiveCreate && !isReopen {
 		return
 	}
-	creator := readProcessIdentity(handler.reply.threadID)
-	if !isExclusiveCreate && !creator.mayEqual(previous.process) {
+	creator, expiry := readProcessIdentity(handler.reply.threadID), time.Now().Add(copyFallbackTime)
+	if !isExclusiveCreate && !creator.mayEqual(previous) {
 		return
 	}
-	file.node.creator.Store(&exclusiveCreator{creator, file, time.Now().Add(copyFallbackTime)})
+	if creator.id != 0 {
+		handler.recentCreators.Add(handler.getFileInode(file), recentCreator{creator, expiry})
+	}
+	file.node.creator.Store(&exclusiveCreator{creator, file, expiry})
 	file.slot.CreatorID.Store(creator.id)
 	file.slot.CreatorStartTicks.Store(creator.startTicks)
 	file.slot.IsExclusiveCreator.Store(true)

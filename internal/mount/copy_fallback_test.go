@@ -13,16 +13,25 @@ import (
 
 func TestProcessWithAReusedIDInheritsNoRefusal(t *testing.T) {
 	processID := uint32(os.Getpid())
-	handler := &handler{fileSystem: &fileSystem{}}
-	handler.recordRefusal(processID, 2, client.Name{}, syscall.EIO)
-	isRefused, _ := handler.refusals.findRefusal(processID, 2)
-	require.True(t, isRefused)
-
-	predecessor := readProcessIdentity(processID)
+	current, predecessor := readProcessIdentity(processID), readProcessIdentity(processID)
 	predecessor.startTicks--
-	handler.refusals.states = map[linkRefusal]refusalState{{process: predecessor, inode: 2}: {}}
-	isRefused, _ = handler.refusals.findRefusal(processID, 2)
-	require.False(t, isRefused)
+	for _, process := range []processIdentity{current, predecessor} {
+		var refusals linkRefusals
+		refusals.addRefusals(map[linkRefusal]refusalState{{process: process, inode: 2}: {}})
+		isRefused, _ := refusals.findRefusal(processID, 2)
+		require.Equal(t, process == current, isRefused)
+	}
+}
+
+func TestFailedRenameRecordsTheIdentityOfItsProcess(t *testing.T) {
+	processID := uint32(os.Getpid())
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
+		handler := &handler{fileSystem: &fileSystem{}}
+		handler.recordRefusal(processID, 2, client.Name{}, errno)
+		require.Contains(t, handler.refusals.states, linkRefusal{process: readProcessIdentity(processID), inode: 2})
+		isRefused, _ := handler.refusals.findRefusal(processID, 2)
+		require.True(t, isRefused)
+	}
 }
 
 func TestRefusalOfAnUnknownSourceYieldsOnlyItsName(t *testing.T) {

@@ -28,6 +28,8 @@ type fileSystem struct {
 	directories  *directoryTable
 	retentions   *retentionTable
 	threadGroups *lru.Cache[fuse.Caller, threadGroups]
+	// recentCreators holds the latest files that were created with O_EXCL.
+	recentCreators *lru.Cache[client.Inode, recentCreator]
 	// pruneNode is [supervisor.Link.PruneNode].
 	pruneNode func(nodeID uint64) error
 	// isEvicting is set while the entries of unlinked inodes are being dropped.
@@ -71,6 +73,8 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		isRestart:    table.GetCapabilities() != 0,
 		startTime:    time.Now(),
 		attached:     make(chan struct{}),
+
+		recentCreators: newCreatorCache(),
 	}
 	cache.getPath = created.getPath
 	return created
