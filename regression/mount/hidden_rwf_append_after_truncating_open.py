@@ -2,7 +2,7 @@
 
 Trigger: a mount in another PID namespace opens a log with O_TRUNC, west appends and closes, and the first mount appends
 with RWF_APPEND. Expected: both records. Actual: the second replaces the first, because the request equals that of
-a shell's redirection beside another mount's, which must not fail. --control opens without O_TRUNC.
+a shell's redirection beside another mount's, which must not fail. --control uses a mount that sees the caller.
 """
 
 import contextlib
@@ -37,7 +37,7 @@ def mount_in_pid_namespace(cluster: DevCluster, *wrapper: str) -> Iterator[Path]
 
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster, mount_in_pid_namespace(cluster) as mount:
-        with open(os.open(mount / "log", os.O_WRONLY | os.O_CREAT | (0 if is_control else os.O_TRUNC)), "wb", buffering=0) as log:
+        with open(os.open((cluster.east if is_control else mount) / "log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), "wb", buffering=0) as log:
             with open(cluster.west / "log", "ab") as other_log:
                 other_log.write(b"west ")
             os.pwritev(log.fileno(), [b"east"], 0, os.RWF_APPEND)
