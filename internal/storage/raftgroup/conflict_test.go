@@ -84,3 +84,17 @@ func TestForeignPeerIsAbandonedOnlyForAConflictWithItsCurrentGeneration(t *testi
 	}
 	require.True(t, foreign.isAbandoned())
 }
+
+func TestDelayedAnswerOfAForeignPeerAbandonsNoLaterGeneration(t *testing.T) {
+	fixture := newValidatedFixture(t)
+	foreign := fixture.node.peers.getPeer(4)
+	foreign.witness.IsForeign = true
+	fixture.receiveAnswer(foreign.id, &raftgrouppb.DiskValidationResponse{})
+	fixture.now = fixture.now.Add(quorumLossDelay)
+	for _, trusted := range []volume.NodeID{west, europe} {
+		fixture.receiveAnswer(trusted, &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}})
+	}
+	foreign.witness.RelayedPosition = &raftgrouppb.DiskPosition{Generation: 1, BootNonce: 1}
+	fixture.receiveAnswer(foreign.id, &raftgrouppb.DiskValidationResponse{})
+	require.False(t, foreign.isAbandoned())
+}

@@ -155,7 +155,8 @@ func (validator *diskValidator) admitForeignPeer(foreign *peer, generation uint6
 			conflictingRegions[validator.getRegion(other.id)] = true
 		}
 	}
-	if len(conflictingRegions) >= quorumSize {
+	// abandonPeer covers the highest known generation, which a delayed answer may precede.
+	if len(conflictingRegions) >= quorumSize && generation >= foreign.getHighestPosition().GetGeneration() {
 		validator.shared.Logger.Warn("two regions were restored without a peer; abandoning its replicas", "peer_id", foreign.id)
 		validator.abandonPeer(foreign)
 	}
