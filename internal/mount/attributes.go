@@ -107,6 +107,10 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 	if err != nil {
 		return handler.getChangeStatus(&input.InHeader, err)
 	}
+	if isAlias(inode) {
+		// The reply updates only the alias.
+		handler.cache.attributes.replaceMode(attributes.Inode, attributes.Mode)
+	}
 	if handler.reply.truncation != nil {
 		handler.cache.sizes.noteTruncation(inode, attributes.Size)
 		// A drop would wait for write-back, which the kernel suspends during a truncation.

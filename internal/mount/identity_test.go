@@ -75,6 +75,7 @@ func testNodeIdentity(t *testing.T, cluster *testCluster) {
 	cluster.runInDirectory(t, "renamed_components", testRenamedComponents)
 	cluster.runInDirectory(t, "renamed_endpoints", testRenamedEndpoints)
 	cluster.runInDirectory(t, "renamed_in_busy_directory", testRenamedInBusyDirectory)
+	cluster.runInDirectory(t, "chmod_in_busy_directory", testChmodInBusyDirectory)
 	cluster.runInDirectory(t, "moved_locked_directory", testMovedLockedDirectory)
 	cluster.runInDirectory(t, "replaced_live_directory", testReplacedLiveDirectory)
 	cluster.runInDirectory(t, "directory_below_itself", testDirectoryBelowItself)
@@ -170,6 +171,31 @@ func testRenamedInBusyDirectory(t *testing.T, cluster *testCluster) {
 	for step := range 10 {
 		require.NoError(t, unix.Rename(fmt.Sprint(cluster.east, "/", step), fmt.Sprint(cluster.east, "/", step+1)))
 		requireSameNode(t, first, openFile(t, fmt.Sprint(cluster.west, "/", step+1), os.O_RDWR))
+	}
+}
+
+// testChmodInBusyDirectory changes a renamed file through an O_PATH descriptor, whose lookup the kernel cannot repeat.
+func testChmodInBusyDirectory(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/0", nil)
+	first := openFile(t, cluster.west+"/0", os.O_RDONLY)
+	for range 3 {
+		// These calls take the directory lock, but send no mutation that would rule out a rename.
+		defer repeatInBackground(t, func(int) error {
+			if err := unix.Mkdir(cluster.west+"/busy", 0o755); !errors.Is(err, unix.EEXIST) {
+				return err
+			}
+			return nil
+		})()
+	}
+	for step := range 4 {
+		require.NoError(t, unix.Rename(fmt.Sprint(cluster.east, "/", step), fmt.Sprint(cluster.east, "/", step+1)))
+		path := fmt.Sprint("/proc/self/fd/", openFile(t, fmt.Sprint(cluster.west, "/", step+1), unix.O_PATH).Fd())
+		var status unix.Stat_t
+		require.NoError(t, unix.Fstat(int(first.Fd()), &status))
+		require.NoError(t, errors.Join(unix.Chmod(path, uint32(0o640+step)), unix.Fstat(int(first.Fd()), &status)))
+		require.EqualValues(t, unix.S_IFREG|0o640+step, status.Mode)
+		require.NoError(t, errors.Join(os.Chtimes(path, time.Time{}, time.Unix(int64(step+1), 0)), unix.Fstat(int(first.Fd()), &status)))
+		require.EqualValues(t, step+1, status.Mtim.Sec)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -111,6 +112,9 @@ func (fileSystem *fileSystem) confirmLinks(names []client.Name, entry client.Ent
 	}()
 }
 
+// ownNodeFields must not change through an alias, because the kernel uses its copy of them for open files without a refresh.
+const ownNodeFields = fuse.FATTR_SIZE | fuse.FATTR_UID | fuse.FATTR_GID
+
 // redirectAlias precedes every request. An OPEN, SETATTR or GETATTR on the alias of an invisible caller shows that no rename was waiting
 // for that lookup as its target. ESTALE makes the kernel repeat the lookup, which then gets the inode's own node.
 //
@@ -128,7 +132,7 @@ func (handler *handler) redirectAlias(header *fuse.InHeader) error {
 	var isRefused bool
 	switch used.fileType {
 	case syscall.S_IFREG:
-		isRefused = header.Opcode != opcodeGetAttr
+		isRefused = header.Opcode == opcodeOpen || header.Opcode == opcodeSetAttr && (*fuse.SetAttrIn)(unsafe.Pointer(header)).Valid&ownNodeFields != 0
 	case syscall.S_IFLNK:
 	default:
 		// The kernel uses these types without an OPEN. The retry of a call on a descriptor has the same node, so only one request fails.
