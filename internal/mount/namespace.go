@@ -51,7 +51,9 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 		return getStatus(err)
 	}
 	identity, err := handler.chooseIdentity(key, &entry, header.Pid, sequence)
-	if err != nil {
+	if errors.Is(err, errNameChanged) {
+		return handler.Lookup(nil, header, name, out)
+	} else if err != nil {
 		return getStatus(err)
 	}
 	handler.fillEntry(identity, &entry, out)

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -14,6 +15,9 @@ import (
 )
 
 const maxLinkCheckCount = 1024
+
+// errNameChanged makes Lookup resolve its name again.
+var errNameChanged = errors.New("the name changed during its lookup")
 
 // guardRenameTarget returns a single-use alias if the lookup may be for the target of a rename that holds entry.Inode as its source.
 // No clock decides that, because nothing bounds the time between the two lookups.
@@ -49,6 +53,9 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	case handler.excludesRenames(name.Directory) || handler.excludesSources(name, entry) || handler.isRevalidation(name) || handler.excludesSources(name, entry):
 		handler.names.addBarrier(name, inode, added.barrierSequence)
 		return inode, nil
+	case handler.isNameChanged(name, inode):
+		// An outdated alias would spend the caller's retry, whose lookup would then have a new conflict.
+		return 0, errNameChanged
 	case added.fileType == syscall.S_IFSOCK && handler.getResolvedInode(name) == 0:
 		// connect repeats only its path walk. Without an entry for the name, this lookup holds the directory lock.
 		handler.names.addBarrier(name, inode, added.barrierSequence)
@@ -57,6 +64,12 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	}
 	added.lookupTime = time.Now()
 	return handler.aliases.addAlias(added)
+}
+
+// isNameChanged reports whether name is known to be absent or to hold another inode.
+func (handler *handler) isNameChanged(name client.Name, inode client.Inode) bool {
+	current, err := handler.inodes.LookupName(handler.ctx, handler.aliases.getInode(name.Directory), name.Name)
+	return errors.Is(err, syscall.ENOENT) || err == nil && current.Inode != inode
 }
 
 // excludesSources reports whether the locks of other directories show that no rename to target holds the inode of entry as its source.
