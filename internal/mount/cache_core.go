@@ -29,7 +29,7 @@ type kernelNotifier interface {
 	SyncFile(target supervisor.Target) error
 	CloseFile(target supervisor.Target)
 	ProbeSharedLock(target supervisor.Target) error
-	CheckDirectoryPath(nodeID, parentID uint64, name string) error
+	CheckParent(nodeID, parentID uint64) error
 	ResumeProbes(target supervisor.Target) error
 	ReadPermissions(nodeID uint64) (supervisor.Permissions, error)
 }

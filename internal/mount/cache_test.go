@@ -92,8 +92,8 @@ func (kernel *fakeKernel) ProbeSharedLock(target supervisor.Target) error {
 	return kernel.record(false, "probe %d", target.NodeID)
 }
 
-func (kernel *fakeKernel) CheckDirectoryPath(nodeID, _ uint64, _ string) error {
-	return kernel.record(false, "check path %d", nodeID)
+func (kernel *fakeKernel) CheckParent(nodeID, _ uint64) error {
+	return kernel.record(false, "check parent %d", nodeID)
 }
 
 func (*fakeKernel) CheckNode(uint64) error { return nil }

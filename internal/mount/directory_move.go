@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"sync"
 	"syscall"
 	"time"
 
@@ -30,7 +31,7 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	if _, isClaimed := tree.claimPosition(directory, name); isClaimed {
 		return directory, nil
 	}
-	handler.confirmMovesByPath(directory)
+	handler.confirmMovesByParent(directory)
 	if _, isClaimed := tree.claimPosition(directory, name); isClaimed {
 		return directory, nil
 	}
@@ -78,21 +79,25 @@ func (handler *handler) checkOtherNodes(directory, identity client.Inode) error 
 	return syscall.ESTALE
 }
 
-// confirmMovesByPath precedes a decision about directory. A completed move that counted as failed would cost its directory,
+// confirmMovesByParent precedes a decision about directory. A completed move that counted as failed would cost its directory,
 // or the next one that its thread moves, its node. watchMove alone cannot prevent that, because it needs the lock of the new parent.
-func (fileSystem *fileSystem) confirmMovesByPath(directory client.Inode) {
-	// A check needs the attributes of the root, whose shard may have stopped.
-	const pathCheckTimeout = time.Second
+func (fileSystem *fileSystem) confirmMovesByParent(directory client.Inode) {
+	// A check needs the attributes of the root and of its directory, whose shards may have stopped.
+	const parentCheckTimeout = time.Second
 	cache, checked := fileSystem.cache, make(chan struct{})
 	go func() {
 		defer close(checked)
+		var checks sync.WaitGroup
 		for moved, name := range fileSystem.tree.listUnconfirmedMoves(directory) {
-			if cache.kernel.CheckDirectoryPath(cache.getNodeID(moved), cache.getNodeID(name.Directory), name.Name) == nil {
-				fileSystem.tree.confirmMove(moved, name)
-			}
+			checks.Go(func() {
+				if cache.kernel.CheckParent(cache.getNodeID(moved), cache.getNodeID(name.Directory)) == nil {
+					fileSystem.tree.confirmMove(moved, name)
+				}
+			})
 		}
+		checks.Wait()
 	}()
-	wait.UntilClosed(checked, pathCheckTimeout)
+	wait.UntilClosed(checked, parentCheckTimeout)
 }
 
 // watchMove confirms the move of directory once the kernel has an entry for name.

@@ -16,7 +16,8 @@ func (fileSystem *fileSystem) hasNestedNode(name client.Name, directory client.I
 		visited := make(map[client.Inode]bool)
 		for parent := fileSystem.getPosition(identity).Directory; parent != 0 && !visited[parent]; {
 			position := fileSystem.getPosition(parent)
-			if position == name {
+			// The node of a replaced directory keeps its position, but is not the entry that the rename gets.
+			if position == name && fileSystem.aliases.getInode(parent) == directory {
 				return true
 			}
 			visited[parent], parent = true, position.Directory

@@ -16,6 +16,9 @@ import (
 
 const maxLinkCheckCount = 1024
 
+// linkCheckTimeout bounds a lookup's wait for the shards of other names, which may have stopped.
+const linkCheckTimeout = 5 * time.Second
+
 // errNameChanged makes Lookup resolve its name again.
 var errNameChanged = errors.New("the name changed during its lookup")
 
@@ -36,7 +39,9 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	if isVisible {
 		sources = slices.DeleteFunc(sources, func(source client.Name) bool { return source.Name != sourceName })
 	}
-	if !hasUnknown && (len(sources) == 0 || handler.areLinks(handler.ctx, sources, entry)) {
+	ctx, cancel := context.WithTimeout(handler.ctx, linkCheckTimeout)
+	defer cancel()
+	if !hasUnknown && (len(sources) == 0 || handler.areLinks(ctx, sources, entry)) {
 		if !isVisible {
 			handler.names.addBarrier(name, inode, sequence)
 		}

@@ -161,10 +161,10 @@ func (link *Link) ReadPermissions(nodeID uint64) (Permissions, error) {
 	return result.Permissions, err
 }
 
-// CheckDirectoryPath returns nil if the kernel's path of the directory nodeID is name below that of parentID.
+// CheckParent returns nil if the kernel has the directory nodeID below parentID.
 // It waits for no directory lock, and needs CAP_DAC_READ_SEARCH.
-func (link *Link) CheckDirectoryPath(nodeID, parentID uint64, name string) error {
-	return link.callSupervisor(messageHeader{Kind: kindCheckDirectoryPath, NodeID: nodeID, ParentID: parentID}, name)
+func (link *Link) CheckParent(nodeID, parentID uint64) error {
+	return link.callSupervisor(messageHeader{Kind: kindCheckParent, NodeID: nodeID, ParentID: parentID}, "")
 }
 
 func (link *Link) callOnInode(kind messageKind, target Target, size uint64) error {

@@ -45,8 +45,8 @@ const (
 	kindProbeSharedLock
 	kindResumeProbes
 	kindReadPermissions
-	// The daemon asks whether a directory has the name in text below ParentID.
-	kindCheckDirectoryPath
+	// The daemon asks whether the parent of a directory is ParentID.
+	kindCheckParent
 	// The daemon passes a socket for the write-backs of an inode.
 	kindServeWriteBacks
 	// The supervisor has completed the notification with the same ID.

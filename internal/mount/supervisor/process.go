@@ -33,7 +33,7 @@ type daemonProcess struct {
 	probeSlots      chan struct{}
 	writeBackSlots  chan struct{}
 	resumeSlots     chan struct{}
-	pathSlots       chan struct{}
+	parentSlots     chan struct{}
 	// ready and exited each deliver one value.
 	ready  chan struct{}
 	exited chan error
@@ -79,7 +79,7 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 		probeSlots:      make(chan struct{}, maxBlockedNotifications),
 		writeBackSlots:  make(chan struct{}, maxBlockedNotifications),
 		resumeSlots:     make(chan struct{}, maxBlockedNotifications),
-		pathSlots:       make(chan struct{}, maxBlockedNotifications),
+		parentSlots:     make(chan struct{}, maxBlockedNotifications),
 		ready:           make(chan struct{}, 1),
 		exited:          make(chan error, 1),
 	}
@@ -127,9 +127,9 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runInodeCall(request, daemon.resumeSlots, resumeProbes)
 		case kindReadPermissions:
 			go daemon.sendPermissions(request)
-		case kindCheckDirectoryPath:
-			go daemon.runNotification(request.ID, daemon.pathSlots, func() error {
-				return daemon.supervisor.mount.checkDirectoryPath(request.NodeID, request.ParentID, request.text)
+		case kindCheckParent:
+			go daemon.runNotification(request.ID, daemon.parentSlots, func() error {
+				return daemon.supervisor.mount.checkParent(request.NodeID, request.ParentID)
 			})
 		case kindServeWriteBacks:
 			for _, socket := range request.descriptors {
