@@ -6,6 +6,8 @@
   `do_renameat2` refuses a target that is an ancestor of the source in its own tree, and sends no request. The racing failures were not traced;
   the test below shows this state without a race.
 - Fix: a lookup that may serve a rename gets a single-use node if the kernel has another node of that directory below the name.
+- New bug of that fix, found by an independent test: the node of a replaced directory keeps its position, so plain lookups of its name detached later mounts.
+  The node at the name must now be of the same directory (`mount/hidden_lookup_replaces_promoted_directory`).
 - Rejected, by reasoning: `ESTALE`, because the kernel's one retry is often spent in these races.
 - Test: `testDirectoryBelowItself`, for visible and hidden callers.
 - Cost (reasoned): that name loses its entry in the kernel, which detaches mounts below it.

@@ -16,7 +16,7 @@ The last two attempts ran in one build, so which failure belongs to which is inf
 
 | Limit | Reason | Script |
 |---|---|---|
-| `ESTALE` after two lost races | Only that error makes the kernel check a path again, and `do_filp_open` repeats the walk once. | `busy_mount_splits_moved_directory --locked` |
+| `ESTALE` after two lost races | Only that error makes the kernel check a path again, and `do_filp_open` repeats the walk once. The mount also [spends that retry by choice](bug-hidden-open-loses-two-races.md), which this does not cover. | `busy_mount_splits_moved_directory --locked` |
 | A directory's `flock` is local to a mount | `fuse_dir_operations` has no `flock` ([more](bug-directory-flock.md)). | `leads/directory_flock_has_two_holders` |
 | `getcwd` keeps an old path | It sends no request ([more](bug-moved-directory.md)). | `programs/getcwd_names_other_directory_after_swap` |
 | Pages outlive both processes | A load from a mapped page does not enter the kernel. Only a notification unmaps it, and that needs a running process. | `mapping_outlives_killed_mount` |
