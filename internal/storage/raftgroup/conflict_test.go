@@ -71,30 +71,31 @@ func TestNodeThatAwaitsAWitnessAsksVerifiedPeersAgain(t *testing.T) {
 }
 
 func TestForeignPeerIsAbandonedOnlyForAConflictWithItsCurrentGeneration(t *testing.T) {
-	fixture := newValidatedFixture(t)
-	foreign := fixture.node.peers.getPeer(4)
-	foreign.witness.IsForeign = true
-	for _, generation := range []uint64{0, 1, 1} {
-		require.False(t, foreign.isAbandoned())
-		fixture.now = fixture.now.Add(quorumLossDelay)
+	for name, test := range map[string]struct {
+		answerGeneration, relayedGeneration uint64
+		isAbandoned                         bool
+	}{
+		"current conflict": {1, 1, true}, "outdated conflict": {2, 1, false}, "delayed answer": {1, 2, false},
+	} {
+		fixture := newValidatedFixture(t)
+		foreign := fixture.node.peers.getPeer(4)
+		foreign.witness.IsForeign = true
+		foreign.witness.RelayedPosition = &raftgrouppb.DiskPosition{Generation: test.relayedGeneration, BootNonce: 1}
 		for _, trusted := range []volume.NodeID{west, europe} {
-			fixture.receiveAnswer(trusted, &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}})
+			fixture.receiveAnswer(trusted, &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}, ConflictingGenerations: []uint64{1}})
 		}
-		fixture.receiveAnswer(foreign.id, &raftgrouppb.DiskValidationResponse{Generation: generation})
+		fixture.receiveAnswer(foreign.id, &raftgrouppb.DiskValidationResponse{Generation: test.answerGeneration})
+		require.Equal(t, test.isAbandoned, foreign.isAbandoned(), name)
 	}
-	require.True(t, foreign.isAbandoned())
 }
 
-func TestDelayedAnswerOfAForeignPeerAbandonsNoLaterGeneration(t *testing.T) {
-	fixture := newValidatedFixture(t)
-	foreign := fixture.node.peers.getPeer(4)
-	foreign.witness.IsForeign = true
-	fixture.receiveAnswer(foreign.id, &raftgrouppb.DiskValidationResponse{})
-	fixture.now = fixture.now.Add(quorumLossDelay)
-	for _, trusted := range []volume.NodeID{west, europe} {
-		fixture.receiveAnswer(trusted, &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}})
-	}
-	foreign.witness.RelayedPosition = &raftgrouppb.DiskPosition{Generation: 1, BootNonce: 1}
-	fixture.receiveAnswer(foreign.id, &raftgrouppb.DiskValidationResponse{})
-	require.False(t, foreign.isAbandoned())
+func TestAnswerNamesTheGenerationOfEachConflict(t *testing.T) {
+	node := newValidatedFixture(t).node
+	conflicting, abandoned := node.peers.getPeer(west), node.peers.getPeer(europe)
+	conflicting.isVerified, conflicting.isConflicting, conflicting.answer.Generation = false, true, 2
+	abandoned.answer.Generation = 3
+	node.validator.abandonPeer(abandoned)
+	abandoned.answer.Generation = 4
+	node.validator.sendAnswer(conflicting, 1)
+	require.Equal(t, []uint64{2, 3}, conflicting.urgent.envelope.DiskValidationResponse.ConflictingGenerations)
 }

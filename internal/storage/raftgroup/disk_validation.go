@@ -70,11 +70,6 @@ type peerDiskValidation struct {
 	// requestTime is when the peer's boot with requestNonce first asked for an answer.
 	requestNonce uint64
 	requestTime  time.Time
-	// foreignTime is when the peer, while foreign, first answered with foreignGeneration.
-	foreignGeneration uint64
-	foreignTime       time.Time
-	// answerTime is when answer arrived.
-	answerTime time.Time
 }
 
 // admitEnvelope handles the fields of envelope that concern disks, and reports whether the others may be used.
@@ -94,6 +89,17 @@ func (validator *diskValidator) admitEnvelope(sender *peer, envelope *raftgroupp
 // isTrusted reports whether the peer is known to share this disk's history.
 func (peer *peer) isTrusted() bool { return peer.isVerified && !peer.isAbandoned() }
 
+// getConflictingGeneration returns the latest generation of a conflicting or abandoned peer that is known to have another history.
+func (peer *peer) getConflictingGeneration() (generation uint64) {
+	if peer.isAbandoned() {
+		generation = peer.witness.RelayedPosition.Generation - 1
+	}
+	if peer.isConflicting {
+		generation = max(generation, peer.answer.Generation)
+	}
+	return generation
+}
+
 func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 	if peer.requestNonce != bootNonce {
 		peer.requestNonce, peer.requestTime = bootNonce, validator.shared.now
@@ -110,6 +116,7 @@ func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 			answer.PeerLedGroups = append(answer.PeerLedGroups, validator.getLedGroups(other, peer)...)
 		} else if other.isConflicting || other.isAbandoned() {
 			answer.ConflictingNodes = append(answer.ConflictingNodes, uint32(other.id))
+			answer.ConflictingGenerations = append(answer.ConflictingGenerations, other.getConflictingGeneration())
 		}
 	}
 	for _, slot := range validator.slots {
@@ -154,7 +161,6 @@ func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrou
 	}
 	record, wasConflicting := validator.shared.disk.record, sender.isConflicting
 	sender.answer, sender.answerMap = answer, cmp.Or(envelope.ClusterMap, validator.shared.InitialMap)
-	sender.answerTime = validator.shared.now
 	sender.isConflicting = answer.IsInitialized && (hasLostState(record, answer.Position) || hasLostState(record, answer.RelayedPosition))
 	sender.isVerified = answer.IsInitialized && !sender.isConflicting
 	validator.advance()

@@ -27,6 +27,12 @@ func (peer *peer) hasVerified(other *peer) bool {
 	return slices.Contains(peer.answer.GetVerifiedNodes(), uint32(other.id))
 }
 
+// hasConflictWith reports whether the peer's answer has a conflict with generation of other. One with an earlier generation has ended.
+func (peer *peer) hasConflictWith(other *peer, generation uint64) bool {
+	index, generations := slices.Index(peer.answer.GetConflictingNodes(), uint32(other.id)), peer.answer.GetConflictingGenerations()
+	return index >= 0 && index < len(generations) && generations[index] >= generation
+}
+
 func (validator *diskValidator) isListed(node volume.NodeID) bool {
 	return clustermap.GetNode(validator.shared.clusterMap, node) != nil
 }
@@ -144,14 +150,9 @@ func (validator *diskValidator) admitForeignPeer(foreign *peer, generation uint6
 		validator.storeWitnessRecord(foreign)
 		return true
 	}
-	if foreign.foreignTime.IsZero() || foreign.foreignGeneration != generation {
-		foreign.foreignGeneration, foreign.foreignTime = generation, validator.shared.now
-	}
 	conflictingRegions := make(map[uint32]bool)
 	for _, other := range trusted {
-		// An earlier answer may report a conflict with a generation that foreign has since discarded.
-		isCurrent := other.answerTime.Sub(foreign.foreignTime) >= quorumLossDelay
-		if validator.peers.requestDiskValidation(other); isCurrent && slices.Contains(other.answer.GetConflictingNodes(), uint32(foreign.id)) {
+		if validator.peers.requestDiskValidation(other); other.hasConflictWith(foreign, generation) {
 			conflictingRegions[validator.getRegion(other.id)] = true
 		}
 	}
