@@ -67,12 +67,16 @@ func (service *nodeService) NodePublishVolume(ctx context.Context, request *csi.
 	if attributes := request.GetVolumeContext(); attributes[kubernetesPrefix+"pod.name"] != "" {
 		name = attributes[kubernetesPrefix+"pod.namespace"] + "/" + attributes[kubernetesPrefix+"pod.name"]
 	}
-	isDead := func() bool {
+	checkDead := func() (bool, error) {
 		// The kubelet repeats this call, so a mount that does not answer must not block it, or the unpublishing after it.
 		_, err := service.probeMount(ctx, target)
-		return errors.Is(err, unix.ENOTCONN) || errors.Is(err, errMountDiscarded)
+		if errors.Is(err, errMountDiscarded) {
+			// The backup may lack the volume. Unmounting would then expose a directory of the node for good.
+			return true, findVolume(ctx, service.options, id)
+		}
+		return errors.Is(err, unix.ENOTCONN), nil
 	}
-	if err := newPublication(service.options, target).publish(ctx, name, flags, isDead); status.Code(err) == codes.Internal {
+	if err := newPublication(service.options, target).publish(ctx, name, flags, checkDead); status.Code(err) == codes.Internal {
 		// The mount reports its failure only as text.
 		if findErr := findVolume(ctx, service.options, id); status.Code(findErr) == codes.NotFound {
 			return nil, findErr

@@ -42,12 +42,20 @@ func newPublication(options Options, target string) publication {
 
 // publish mounts the target, unless it is already mounted with the same flags.
 // It removes a dead mount first. A mount on top of it would propagate to containers without the read-only flag of their bind mounts.
-func (publication publication) publish(ctx context.Context, sessionName string, flags []string, isDead func() bool) error {
+func (publication publication) publish(ctx context.Context, sessionName string, flags []string, checkDead func() (bool, error)) error {
 	encodedFlags := []byte(strings.Join(flags, "\x00"))
 	if err := supervisor.AbortAbandonedMount(publication.target, publication.statePath); err != nil {
 		return status.Error(codes.Internal, err.Error())
 	}
-	if supervisor.IsMountPoint(publication.target) && !isDead() {
+	isAlive := supervisor.IsMountPoint(publication.target)
+	if isAlive {
+		isDead, err := checkDead()
+		if err != nil {
+			return err
+		}
+		isAlive = !isDead
+	}
+	if isAlive {
 		if recorded, err := os.ReadFile(publication.flagsPath); err != nil || !bytes.Equal(recorded, encodedFlags) {
 			return status.Errorf(codes.AlreadyExists, "%s is mounted with another volume or other options", publication.target)
 		}

@@ -91,8 +91,9 @@ func (handler *handler) addClearing(inode client.Inode, change *client.Attribute
 		change.RetainingGroups = handler.getRetainingGroups(groupsLifetime)
 		return posix.ClearPrivileges(mode) != mode
 	}
-	change.RetainingGroups = handler.addMappedGroup(handler.getRetainingGroups(0), handler.aliases.getInode(inode))
+	change.RetainingGroups = handler.getRetainingGroups(0)
 	if latest, _ := handler.cache.attributes.getPermissions(inode); change.RetainingGroups.Excludes(latest.gid) {
+		change.RetainingGroups = handler.addMappedGroup(change.RetainingGroups, handler.aliases.getInode(inode))
 		// The bit may be in a buffered mode, which RetainingGroups does not affect. After an error the commit decides alone.
 		current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.getInode(inode))
 		change.ClearsSetGroupID = err == nil && change.RetainingGroups.Excludes(current.GID)

@@ -80,13 +80,14 @@ func (d *localDirectory) isMountRoot() bool { return d.isRoot }
 func (d *localDirectory) getChildPath(name string) string { return d.getProcPath() + "/" + name }
 
 // listAncestors ends early at a directory that the user cannot search, since no walk from above passes that.
+// It also ends at one that has been moved out of its bind mount, where ".." fails with ENOENT.
 // ".." leaves a Kivo mount at its root, so the mount reports the directories of the volume above that.
 func (d *localDirectory) listAncestors(ctx context.Context) ([]fileID, error) {
 	ancestors := []fileID{d.id}
 	parent, parentErr := openLocalDirectory(d, "..", 0)
 	if parentErr == nil {
 		defer parent.close()
-	} else if !errors.Is(parentErr, os.ErrPermission) {
+	} else if !errors.Is(parentErr, os.ErrPermission) && !errors.Is(parentErr, syscall.ENOENT) {
 		return nil, parentErr
 	}
 	isTop := parentErr != nil || parent.id == d.id && parent.mountID == d.mountID
