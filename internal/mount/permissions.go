@@ -53,7 +53,19 @@ type permissionState struct {
 	// unrecalledReplyTime is the last reply without a timeout. No recall orders it before the next change.
 	unrecalledReplyTime time.Time
 	// acceptTime is the first reply with latest that no such event has overlapped so far, or zero.
-	acceptTime time.Time
+	acceptTime  time.Time
+	lastSetAttr forcedReply
+}
+
+// forcedReply is the reply to a SETATTR, which the kernel never discards.
+type forcedReply struct {
+	permissions          permissions
+	startTime, replyTime time.Time
+}
+
+// coversState reports whether the reply has state.latest or later permissions.
+func (forced forcedReply) coversState(state *permissionState) bool {
+	return forced.permissions == state.latest && !forced.replyTime.Before(state.changeTime) || forced.startTime.After(state.changeTime)
 }
 
 func (state *permissionState) noteDiscard(now time.Time) {
@@ -77,10 +89,11 @@ func (state *permissionState) noteReply(reply *reply, attributes *client.Attribu
 	state.updatePending(now)
 	// The kernel accepts a SETATTR always, but only when its caller runs. It can discard another reply before then.
 	isForced := reply.opcode == opcodeSetAttr
+	replied := permissions{attributes.Mode, attributes.UID, attributes.GID}
 	if isForced {
-		state.changeTime = now
+		state.changeTime, state.lastSetAttr = now, forcedReply{replied, reply.startTime, now}
 	}
-	switch replied := (permissions{attributes.Mode, attributes.UID, attributes.GID}); {
+	switch {
 	case replied == state.latest:
 	case state.latest == permissions{} && reply.opcode != opcodeGetAttr:
 		// The reply introduces the inode to the kernel.
@@ -130,19 +143,28 @@ func (cache *attributeCache) reloadPermissions(reply *reply, inode client.Inode,
 // so the kernel must walk the path again if it may keep older permissions of a directory.
 func (handler *handler) requireCurrentPermissions(header *fuse.InHeader, identity client.Inode, isDirectory bool) error {
 	cache := handler.cache
+	getState := func() permissionState {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		return cache.nodes.useNode(identity, time.Now()).permissions
+	}
+	repliedState := getState()
 	err := cache.attributes.reloadPermissions(&handler.reply, identity, header.Uid)
 	if err == nil {
 		return nil
 	}
 	handler.logger.Warn("cannot reload the kernel's permissions", "inode", identity, "error", err)
-	cache.mu.Lock()
-	mayDiscard := cache.nodes.useNode(identity, time.Now()).permissions.mayDiscard(&handler.reply)
-	cache.mu.Unlock()
-	if !isDirectory || !mayDiscard || isUnrestrictedRoot(header.Uid, header.Pid) {
+	state := getState()
+	if !isDirectory || !state.mayDiscard(&handler.reply) || isUnrestrictedRoot(header.Uid, header.Pid) {
 		return nil
 	}
 	// The retry must start after the events that can discard its reply.
 	time.Sleep(replySlack)
+	// A SETATTR with these permissions or later ones stores them as a reload would. A call on a descriptor has no retry.
+	if forced := getState().lastSetAttr; forced.coversState(&repliedState) {
+		time.Sleep(time.Until(forced.replyTime.Add(replySlack)))
+		return nil
+	}
 	cache.names.noteSpentRetry(header.Pid)
 	return syscall.ESTALE
 }

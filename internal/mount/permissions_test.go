@@ -156,3 +156,15 @@ func TestStalledRequestRemembersTheNotificationThatOverlappedIt(t *testing.T) {
 		assert.True(t, isReloaded)
 	})
 }
+
+func TestOnlyACurrentSetAttrReplacesAReload(t *testing.T) {
+	changeTime := time.Now()
+	before, after := changeTime.Add(-time.Second), changeTime.Add(time.Second)
+	latest, other := permissions{mode: 0o700}, permissions{mode: 0o777}
+	state := &permissionState{latest: latest, changeTime: changeTime}
+	assert.True(t, forcedReply{latest, before, changeTime}.coversState(state), "the change itself")
+	assert.True(t, forcedReply{latest, before, after}.coversState(state), "a GETATTR has revealed the change first")
+	assert.True(t, forcedReply{other, after, after}.coversState(state), "a later change")
+	assert.False(t, forcedReply{other, before, after}.coversState(state), "a late reply of an earlier change")
+	assert.False(t, forcedReply{latest, before, before}.coversState(state), "other mounts have changed the mode and restored it")
+}
