@@ -1,4 +1,4 @@
-# Added nodes destroyed a restored cluster that was running (partly open)
+# Added nodes destroyed a restored cluster that was running
 
 - **Found by** an independent test of the operator's procedures.
 - **Symptom.** Nodes that were added after the backup started beside the restored, healthy cluster, whose `cluster.yaml` listed them. All restored nodes discarded their replicas, and later saves were lost.
@@ -7,5 +7,7 @@
 - **First attempt.** One such peer sufficed. With a restored node down, another still discarded its replicas in 1 of 2 runs. Inferred cause: an added node that has been rebuilt accepts any history.
 - **Tests.** `added_nodes_destroy_running_restored_cluster`, `TestRunningDiskIsStaleOnlyIfItsTrustedPeersConfirm`.
 - **Cost** (reasoned). An old disk that has passed validation rebuilds only once those peers have compared themselves.
-- **Remains.** An added node can stay without a leader for the shards that move to it, so the volume is degraded. `added_node_stalls_after_restore` is expected to fail.
-  Inferred cause: two rebuilt nodes count each other as abandoned, and neither sends the other its new position. Repeating the request for validation did not help, because it carries no position either.
+- **Second symptom.** An added node could stay without a leader for the shards that moved to it.
+  Inferred cause: two rebuilt nodes counted each other as abandoned, ignored each other's answers, and so never sent their new positions. Repeating the request for validation did not help.
+- **Second fix.** The answer of an abandoned peer counts once its durable generation shows that it has discarded its replicas.
+  `added_node_stalls_after_restore` and `TestAbandonedPeerIsVerifiedOnceItAnswersInANewGeneration` test it.

@@ -6,4 +6,4 @@
 - **Fix.** A store accepts a deletion only from a node that has the chunk's shard in the store's own map.
 - **Tests.** `ignored_nodes_delete_restored_chunks`, `TestOnlyANodeOfItsShardDeletesAChunk`.
 - **Cost** (reasoned). A leader that has just been replaced leaves its deletions to the next one.
-- **Remains** (reasoned). An unrestored node that has the shard in both maps, and leads it with an added node's vote, can still delete until it is abandoned.
+- **Later.** An unrestored node that has the shard in both maps needed [another fix](bug-unrestored-node-deletes-chunks.md).

@@ -1,8 +1,9 @@
-# An unrestored node waits for nodes that were added after the backup (open)
+# An unrestored node waited for nodes that were added after the backup
 
 - **Found by** an independent test of the fixes for restores.
-- **Symptom.** Two restored regions run, and the third starts unrestored. It waits for the stopped, added nodes to confirm its disk, and does not rebuild until it is restarted.
-- **Cause** (from the code and the logs). It has both restored nodes' answers before they abandon it. It sends no position before it is validated,
-  so they never answer again, and it does not ask verified peers again.
-- **Not tried.** Repeating the request until the disk is validated. Wiping the node avoids the bug.
-- **Test.** `unrestored_node_waits_for_added_nodes` is expected to fail.
+- **Symptom.** Two restored regions ran, and the third started unrestored. It waited for the stopped, added nodes to confirm its disk, and did not rebuild until it was restarted.
+- **Cause** (from the code and the logs). It had both restored nodes' answers before they abandoned it. It sends no position before it is validated,
+  so they never answered again, and it did not ask verified peers again.
+- **Fix.** A node that awaits a witness asks all peers in each maintenance round.
+- **Tests.** `unrestored_node_waits_for_added_nodes`, `TestNodeThatAwaitsAWitnessAsksVerifiedPeersAgain`.
+- **Cost** (reasoned). Each peer sends a waiting node one answer, with the cluster map, per round.

@@ -2,11 +2,13 @@
 and the files are intact. The operator adds a node to each region again, on other hosts. Then the first added nodes start, as after a reboot of their hosts.
 Expected: "A node that was added after the backup is ignored" (runbook, "No quorum"), so the restored files stay readable.
 Actual: the new nodes have the IDs of the ignored ones, whose deletions the stores therefore accept. The control adds no node after the restore.
+--restore-configuration also restores the cluster.yaml beside admin.yaml.
 """
 
 import os
 import socket
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
@@ -36,6 +38,7 @@ def check(is_control: bool) -> None:
         cluster.run_kivo("node", "out-timeout", "10m")
         for action in ("stop", "snapshot", "start"):
             cluster.inject_fault(action, "all")
+        configuration = (cluster.directory / "cluster.yaml").read_text()
         cluster.run_kivo("status", "--wait-healthy", "60s")
         for region in REGIONS:
             cluster.run_kivo("node", "add", region, f"127.0.0.1:{find_free_port()}")
@@ -52,6 +55,8 @@ def check(is_control: bool) -> None:
         cluster.run_kivo("fsck")
 
         old_hosts = [(cluster.directory / f"nodes/{region}-node-1").rename(cluster.scratch / f"{region}-old-host") for region in REGIONS]
+        if "--restore-configuration" in sys.argv:
+            (cluster.directory / "cluster.yaml").write_text(configuration)
         if not is_control:
             for region in REGIONS:
                 cluster.run_kivo("node", "add", region, f"127.0.0.1:{find_free_port()}", "--name", f"{region}-node-2")
