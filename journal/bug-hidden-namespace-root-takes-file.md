@@ -13,3 +13,5 @@
 - Its tests: `mount/hidden_host_root_takes_unmapped_file`, `TestPermissionsOfHiddenCallers`.
 - Its cost (measured): the real root, if hidden, gets `EPERM` for an open inode that another mount has given to other IDs, until an `fstat`. Its request
   equals that of the namespace's root, and the kernel repeats no call on a descriptor, so one of the two must get the wrong answer.
+- Open: an independent test of the second fix showed that cost in `tar -x` on a mount with `--idmap`, which 4f320e9 completes (`mount/hidden_root_tar_fails_after_chown`).
+  The fix stays, because a reported error is less harmful than a former owner's silent access to another user's file.
