@@ -65,3 +65,28 @@ func TestPinnedWriteUndoesNoChangeOfAnExpiredLease(t *testing.T) {
 		})
 	}
 }
+
+func TestMappingAfterAppendPinFencesEarlierLeases(t *testing.T) {
+	for name, expectedErrno := range map[string]syscall.Errno{"appends": 0, "mapping": syscall.EIO} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+				silent, holder := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+				holder.save("log", nil)
+				file, inode := silent.open("log", os.O_WRONLY|os.O_APPEND), holder.open("log", os.O_RDWR).Handle().Inode()
+				writeAll(t, file, []byte("record"))
+				cluster.Partition(silent.host.Name)
+
+				appendPin, err := holder.Inodes().PinForAppends(t.Context(), inode)
+				require.NoError(t, err)
+				defer appendPin.Release()
+				if expectedErrno != 0 {
+					mappingPin, err := holder.Inodes().PinWriteLease(t.Context(), inode, func() {})
+					require.NoError(t, err)
+					defer mappingPin.Release()
+				}
+				cluster.Heal("all")
+				require.Equal(t, expectedErrno, client.GetErrno(file.Close()))
+			})
+		})
+	}
+}

@@ -17,7 +17,16 @@ type LeasePin struct{ pin *writeback.Pin }
 // another client needs the lease or it has expired. It must write the changes with [Handle.WritePinned] and release the pin.
 // Meanwhile only new pins and holds wait for the recall, for up to 2 s. A pin that is taken during a recall is recalled at once.
 func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRecall func()) (*LeasePin, error) {
-	pin, err := inodes.writes.PinLease(ctx, volume.InodeID(inode), onRecall)
+	return inodes.pinLease(ctx, inode, false, onRecall)
+}
+
+// PinForAppends is PinWriteLease for consecutive appends. The pin must not be passed to [Handle.WritePinned].
+func (inodes *InodeClient) PinForAppends(ctx context.Context, inode Inode) (*LeasePin, error) {
+	return inodes.pinLease(ctx, inode, true, func() {})
+}
+
+func (inodes *InodeClient) pinLease(ctx context.Context, inode Inode, isAppend bool, onRecall func()) (*LeasePin, error) {
+	pin, err := inodes.writes.PinLease(ctx, volume.InodeID(inode), isAppend, onRecall)
 	if err != nil {
 		return nil, convertError(err)
 	}

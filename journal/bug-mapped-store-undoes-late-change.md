@@ -12,3 +12,5 @@
 - **Tests.** `leases/mapped_store_undoes_late_change`, `TestPinnedWriteUndoesNoChangeOfAnExpiredLease`, `TestExclusiveRegistrationFencesEarlierLeasesUntilItsSessionEnds`.
 - **Cost** (reasoned). No further round trip without an expiry, and up to 11 bytes in a registration. The buffered changes of an expired lease are lost from the next
   holder's registration on, instead of its first commit, even if it only reads the pages of an `O_RDWR` descriptor. An unbuffered change fails with `EIO` after 8 such refusals.
+  `leases/mapped_reader_fences_paused_writer` shows that case, which version 2 passes, and is expected to fail: no request tells a fill for a read from one for a store.
+  In one independent run with faults of 3.2 to 4 s, two writers of each file got `EIO` on 12 of 18 files, against 5 before. Under six faults, 17 files silently lost saved changes before, and none after.

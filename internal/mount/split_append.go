@@ -101,7 +101,7 @@ func (handler *handler) excludeOtherAppends(file *openFile, handle *client.Handl
 		// After a recall, a new pin would wait for the previous one.
 		next.pin, previous = previous.pin, nil
 	default:
-		next.pin, err = handler.inodes.PinWriteLease(handler.ctx, handle.Inode(), func() {})
+		next.pin, err = handler.inodes.PinForAppends(handler.ctx, handle.Inode())
 	}
 	return func(writeError error) {
 		if previous != nil {

@@ -32,14 +32,16 @@ type registration struct {
 	// releaseLease ends the registration's use of lease. Later calls do nothing.
 	releaseLease func()
 	commit       *commit
-	isAppendOnly bool
+	// allowsOverwrites is set if the entry was stored for any change, and so fences earlier leases. It excludes isAppendOnly.
+	allowsOverwrites bool
+	isAppendOnly     bool
 	// idleTimer is nil if isAppendOnly is set.
 	idleTimer *time.Timer
 }
 
 // coversChange accepts a nil receiver.
 func (current *registration) coversChange(lease *writelease.Lease, isAppend bool) bool {
-	return current != nil && current.lease == lease && (isAppend || !current.isAppendOnly)
+	return current != nil && current.lease == lease && (isAppend || current.allowsOverwrites)
 }
 
 func (file *File) isRegisteredLocked(lease *writelease.Lease, isAppend bool) bool {
@@ -110,8 +112,7 @@ func (file *File) startRegistration(lease *writelease.Lease, isAppend bool) *com
 		return nil
 	}
 	registering := file.addWriterCommitLocked(lease.Session())
-	// The entry replaces that of the pins of an earlier lease.
-	file.setRegistrationLocked(lease, registering, isAppend && file.pinCount == 0)
+	file.setRegistrationLocked(lease, registering, isAppend)
 	file.startSyncLocked()
 	return registering
 }
@@ -124,10 +125,12 @@ func (file *File) addWriterCommitLocked(session *router.Session) *commit {
 }
 
 // setRegistrationLocked makes the unsealed commit registering store the client's entry.
-func (file *File) setRegistrationLocked(lease *writelease.Lease, registering *commit, isAppendOnly bool) {
+func (file *File) setRegistrationLocked(lease *writelease.Lease, registering *commit, isAppend bool) {
+	// The entry replaces that of the pins of an earlier lease.
+	isAppendOnly := isAppend && file.pinCount == 0
 	fence := lease.NewFence(false)
 	update := &metapb.WriterUpdate{RegisteredToken: fence.GetToken(), IsAppendOnly: isAppendOnly}
-	if !isAppendOnly && !fence.GetIsAppend() {
+	if !isAppend && !fence.GetIsAppend() {
 		update.ExclusiveToken = fence.GetToken()
 	}
 	// The pins of the replaced entry may still have pages to write back.
@@ -138,7 +141,7 @@ func (file *File) setRegistrationLocked(lease *writelease.Lease, registering *co
 	lease.Retain()
 	file.table.acquireFile(file.id)
 	file.dropRegistrationLocked()
-	added := &registration{lease: lease, releaseLease: sync.OnceFunc(lease.Release), commit: registering, isAppendOnly: isAppendOnly}
+	added := &registration{lease: lease, releaseLease: sync.OnceFunc(lease.Release), commit: registering, allowsOverwrites: !isAppend, isAppendOnly: isAppendOnly}
 	if !isAppendOnly {
 		added.idleTimer = time.AfterFunc(registrationIdleTime, func() { file.handleIdleTimer(added) })
 	}
@@ -241,9 +244,10 @@ func (table *Table) HoldLease(ctx context.Context, inode volume.InodeID) (*write
 }
 
 // PinLease takes the exclusive lease of inode and registers under it. onRecall is that of writelease.Lease.Pin.
-func (table *Table) PinLease(ctx context.Context, inode volume.InodeID, onRecall func()) (*Pin, error) {
+// With isAppend only appends follow, so the registration does not fence the appends of earlier leases.
+func (table *Table) PinLease(ctx context.Context, inode volume.InodeID, isAppend bool, onRecall func()) (*Pin, error) {
 	for attempt := 1; ; attempt++ {
-		if pin, err := table.tryPinLease(ctx, inode, onRecall, attempt); !errors.Is(err, errUnregistered) {
+		if pin, err := table.tryPinLease(ctx, inode, isAppend, onRecall, attempt); !errors.Is(err, errUnregistered) {
 			return pin, err
 		}
 	}
@@ -255,7 +259,7 @@ func needsNextLease(lease *writelease.Lease, attempt int) bool {
 	return attempt < maxLeaseAttemptCount && lease.IsExpired()
 }
 
-func (table *Table) tryPinLease(ctx context.Context, inode volume.InodeID, onRecall func(), attempt int) (*Pin, error) {
+func (table *Table) tryPinLease(ctx context.Context, inode volume.InodeID, isAppend bool, onRecall func(), attempt int) (*Pin, error) {
 	file := table.acquireFile(inode)
 	lease, err := table.config.Leases.AcquireForPin(ctx, inode)
 	if err != nil {
@@ -265,7 +269,7 @@ func (table *Table) tryPinLease(ctx context.Context, inode volume.InodeID, onRec
 	file.mu.Lock()
 	file.pinCount++
 	file.mu.Unlock()
-	if err = file.register(ctx, lease, false); err == nil && needsNextLease(lease, attempt) {
+	if err = file.register(ctx, lease, isAppend); err == nil && needsNextLease(lease, attempt) {
 		err = errUnregistered
 	}
 	if err != nil {
