@@ -6,6 +6,7 @@
 - **Failed reproduction.** On a small volume the script passed 3 of 3 runs. The group leaves one lost node at a time, and the first refill read the chunk before the second check.
   A cut link now delays that refill, as the size of a real volume does.
 - **Fix.** The check uses `Verify`, for which each node reads its copies from the disk and compares their checksums.
-- **Tests.** `damaged_copy_passes_for_last_copy`, `TestVerifyChunksCountsOnlyCopiesThatMatchTheirChecksums`.
+- **Regression.** An independent test of this fix found that a call to a disk with 150 ms per read timed out at every check, so its groups kept one copy. `Verify` now answers for a prefix after 5 s.
+- **Tests.** `TestVerifyChunksFinishesOnASlowDisk`, `damaged_copy_passes_for_last_copy`, `TestVerifyChunksCountsOnlyCopiesThatMatchTheirChecksums`.
 - **Cost** (reasoned). Each check reads all data of those groups on their survivors, four chunks at a time per node and not limited by `repair_rate`. Their refill starts that much later.
 - **Remains** (reasoned). Damage that arises between the check and the refill is a third fault, and loses the chunk if both nodes are removed.

@@ -113,7 +113,7 @@ func (client *Client) VerifyChunks(ctx context.Context, references []*metapb.Chu
 	return client.findCopies(ctx, references, copyQuery{chunkpb.Replication_Verify_FullMethodName, maxVerificationSize})
 }
 
-// A call of Verify must end within chunk.TransferTimeout. It covers about maxVerificationSize bytes, and each chunk counts as at least minChunkWeight.
+// A call of Verify covers at most about maxVerificationSize bytes, and each chunk counts as at least minChunkWeight.
 const maxVerificationSize, minChunkWeight = 64 << 20, 64 << 10
 
 // copyQuery is a gRPC method that returns a LocateReply, and the total size of the chunks at which a request is full.
@@ -169,13 +169,15 @@ func (client *Client) locateOnNode(
 			request.References, size = append(request.References, reference), size+max(int(reference.GetSize()), minChunkWeight)
 		}
 		batch := indexes[:len(request.References)]
-		indexes = indexes[len(batch):]
 		err := client.CallNode(ctx, node, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 			reply := &chunkpb.LocateReply{}
 			err := connection.Invoke(ctx, query.method, request, reply)
-			for position := range min(len(batch), len(reply.GetIsPresent())) {
+			// The reply may cover only a prefix of the request.
+			count := min(len(batch), len(reply.GetIsPresent()))
+			for position := range count {
 				isPresent[batch[position]] = reply.IsPresent[position]
 			}
+			indexes = indexes[max(count, 1):]
 			return chunk.FromStatus(err)
 		})
 		if errors.Is(err, ErrUnavailable) {

@@ -2,6 +2,7 @@ package chunkserver
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,9 @@ import (
 
 // verificationConcurrency bounds the concurrent disk reads of one Verify call.
 const verificationConcurrency = 4
+
+// After verificationDuration, Verify starts no further read and answers for a prefix of its request, so that a slow disk makes progress.
+const verificationDuration = chunk.TransferTimeout / 6
 
 // serveCall runs a call on the replica and converts its error to a status.
 func serveCall[Reply any](server *Server, serve func(*replica) (Reply, error)) (Reply, error) {
@@ -130,15 +134,19 @@ func (service replicationService) Verify(ctx context.Context, request *chunkpb.R
 		reply := &chunkpb.LocateReply{IsPresent: make([]bool, len(references))}
 		reads, ctx := errgroup.WithContext(ctx)
 		reads.SetLimit(verificationConcurrency)
-		for index, reference := range references {
+		count := 0
+		for start := time.Now(); count < len(references) && (count == 0 || time.Since(start) < verificationDuration); count++ {
+			index := count
 			reads.Go(func() (err error) {
 				if err = context.Cause(ctx); err == nil {
-					reply.IsPresent[index], err = replica.store.VerifyChunk(reference)
+					reply.IsPresent[index], err = replica.store.VerifyChunk(references[index])
 				}
 				return err
 			})
 		}
-		return reply, reads.Wait()
+		err = reads.Wait()
+		reply.IsPresent = reply.IsPresent[:count]
+		return reply, err
 	})
 }
 

@@ -2,8 +2,13 @@ package chunkserver
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/chunk/chunktest"
@@ -26,5 +31,26 @@ func TestVerifyChunksCountsOnlyCopiesThatMatchTheirChecksums(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, make([]volume.RegionSet, 2500), copies[:2500])
 		require.True(t, copies[2500].Has(europe))
+	})
+}
+
+func TestVerifyChunksFinishesOnASlowDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		cluster.nodes[west].wrapFS = func(disk vfs.FS) vfs.FS {
+			return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
+					time.Sleep(500 * time.Millisecond)
+				}
+				return nil
+			}))
+		}
+		cluster.startAll()
+		references := cluster.newClient(east).uploadChunks(1, 5000)
+		cluster.waitUntilHealthy()
+		copies, err := cluster.nodes[east].VerifyChunks(t.Context(), slices.Repeat(references, 300))
+		require.NoError(t, err)
+		require.Equal(t, slices.Repeat([]volume.RegionSet{volume.AllRegions}, 300), copies)
 	})
 }
