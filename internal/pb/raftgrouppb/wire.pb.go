@@ -617,6 +617,8 @@ type DiskValidationResponse struct {
 	ConflictingNodes []uint32 `protobuf:"varint,8,rep,packed,name=conflicting_nodes,json=conflictingNodes,proto3" json:"conflicting_nodes,omitempty"`
 	// For each of conflicting_nodes, its latest generation that is known to have another history.
 	ConflictingGenerations []uint64 `protobuf:"varint,13,rep,packed,name=conflicting_generations,json=conflictingGenerations,proto3" json:"conflicting_generations,omitempty"`
+	// For each of verified_nodes, its latest known generation.
+	VerifiedGenerations []uint64 `protobuf:"varint,14,rep,packed,name=verified_generations,json=verifiedGenerations,proto3" json:"verified_generations,omitempty"`
 	// The generation of the responder's own disk.
 	Generation uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The groups of which the responder stores a replica that is not stale.
@@ -718,6 +720,13 @@ func (x *DiskValidationResponse) GetConflictingNodes() []uint32 {
 func (x *DiskValidationResponse) GetConflictingGenerations() []uint64 {
 	if x != nil {
 		return x.ConflictingGenerations
+	}
+	return nil
+}
+
+func (x *DiskValidationResponse) GetVerifiedGenerations() []uint64 {
+	if x != nil {
+		return x.VerifiedGenerations
 	}
 	return nil
 }
@@ -1226,7 +1235,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"6\n" +
 	"\x15DiskValidationRequest\x12\x1d\n" +
 	"\n" +
-	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\xd3\x04\n" +
+	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\x86\x05\n" +
 	"\x16DiskValidationResponse\x12\x1d\n" +
 	"\n" +
 	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\x12%\n" +
@@ -1237,7 +1246,8 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\fis_validated\x18\x06 \x01(\bR\visValidated\x12%\n" +
 	"\x0everified_nodes\x18\a \x03(\rR\rverifiedNodes\x12+\n" +
 	"\x11conflicting_nodes\x18\b \x03(\rR\x10conflictingNodes\x127\n" +
-	"\x17conflicting_generations\x18\r \x03(\x04R\x16conflictingGenerations\x12\x1e\n" +
+	"\x17conflicting_generations\x18\r \x03(\x04R\x16conflictingGenerations\x121\n" +
+	"\x14verified_generations\x18\x0e \x03(\x04R\x13verifiedGenerations\x12\x1e\n" +
 	"\n" +
 	"generation\x18\t \x01(\x04R\n" +
 	"generation\x12#\n" +

@@ -251,6 +251,11 @@ func (m *DiskValidationResponse) CloneVT() *DiskValidationResponse {
 		copy(tmpContainer, rhs)
 		r.ConflictingGenerations = tmpContainer
 	}
+	if rhs := m.VerifiedGenerations; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VerifiedGenerations = tmpContainer
+	}
 	if rhs := m.StoredGroups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1019,14 +1024,14 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ConflictingGenerations) > 0 {
+	if len(m.VerifiedGenerations) > 0 {
 		var pksize2 int
-		for _, num := range m.ConflictingGenerations {
+		for _, num := range m.VerifiedGenerations {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.ConflictingGenerations {
+		for _, num := range m.VerifiedGenerations {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1037,16 +1042,16 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x6a
+		dAtA[i] = 0x72
 	}
-	if len(m.PeerLedGroups) > 0 {
+	if len(m.ConflictingGenerations) > 0 {
 		var pksize4 int
-		for _, num := range m.PeerLedGroups {
+		for _, num := range m.ConflictingGenerations {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.PeerLedGroups {
+		for _, num := range m.ConflictingGenerations {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1057,16 +1062,16 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
-		dAtA[i] = 0x62
+		dAtA[i] = 0x6a
 	}
-	if len(m.RunningGroups) > 0 {
+	if len(m.PeerLedGroups) > 0 {
 		var pksize6 int
-		for _, num := range m.RunningGroups {
+		for _, num := range m.PeerLedGroups {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.RunningGroups {
+		for _, num := range m.PeerLedGroups {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1077,16 +1082,16 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
-		dAtA[i] = 0x5a
+		dAtA[i] = 0x62
 	}
-	if len(m.StoredGroups) > 0 {
+	if len(m.RunningGroups) > 0 {
 		var pksize8 int
-		for _, num := range m.StoredGroups {
+		for _, num := range m.RunningGroups {
 			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize8
 		j7 := i
-		for _, num := range m.StoredGroups {
+		for _, num := range m.RunningGroups {
 			for num >= 1<<7 {
 				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1097,21 +1102,16 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x5a
 	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x48
-	}
-	if len(m.ConflictingNodes) > 0 {
+	if len(m.StoredGroups) > 0 {
 		var pksize10 int
-		for _, num := range m.ConflictingNodes {
+		for _, num := range m.StoredGroups {
 			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize10
 		j9 := i
-		for _, num := range m.ConflictingNodes {
+		for _, num := range m.StoredGroups {
 			for num >= 1<<7 {
 				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1122,16 +1122,21 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
-		dAtA[i] = 0x42
+		dAtA[i] = 0x52
 	}
-	if len(m.VerifiedNodes) > 0 {
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x48
+	}
+	if len(m.ConflictingNodes) > 0 {
 		var pksize12 int
-		for _, num := range m.VerifiedNodes {
+		for _, num := range m.ConflictingNodes {
 			pksize12 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize12
 		j11 := i
-		for _, num := range m.VerifiedNodes {
+		for _, num := range m.ConflictingNodes {
 			for num >= 1<<7 {
 				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1141,6 +1146,26 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 			j11++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.VerifiedNodes) > 0 {
+		var pksize14 int
+		for _, num := range m.VerifiedNodes {
+			pksize14 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize14
+		j13 := i
+		for _, num := range m.VerifiedNodes {
+			for num >= 1<<7 {
+				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j13++
+			}
+			dAtA[j13] = uint8(num)
+			j13++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -1851,6 +1876,13 @@ func (m *DiskValidationResponse) SizeVT() (n int) {
 	if len(m.ConflictingGenerations) > 0 {
 		l = 0
 		for _, e := range m.ConflictingGenerations {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.VerifiedGenerations) > 0 {
+		l = 0
+		for _, e := range m.VerifiedGenerations {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -4181,6 +4213,82 @@ func (m *DiskValidationResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingGenerations", wireType)
+			}
+		case 14:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.VerifiedGenerations = append(m.VerifiedGenerations, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.VerifiedGenerations) == 0 {
+					m.VerifiedGenerations = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.VerifiedGenerations = append(m.VerifiedGenerations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedGenerations", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -63,6 +63,13 @@ func (validator *diskValidator) doTrustedPeersConfirm(conflicting *peer) bool {
 	trusted := slices.DeleteFunc(validator.peers.getOtherNodes(), func(other *peer) bool {
 		return !other.isTrusted() || validator.getRegion(other.id) == validator.getRegion(validator.shared.ID)
 	})
+	// A peer that has verified a later generation of conflicting has not accepted the history of its last answer.
+	if slices.ContainsFunc(trusted, func(other *peer) bool {
+		index, generations := slices.Index(other.answer.GetVerifiedNodes(), uint32(conflicting.id)), other.answer.GetVerifiedGenerations()
+		return index >= 0 && index < len(generations) && generations[index] > conflicting.answer.Generation
+	}) {
+		return false
+	}
 	// A peer that has been rebuilt accepts any history, so each one that is up must have compared.
 	mayConflict := func(other *peer) bool {
 		return slices.Contains(other.answer.GetConflictingNodes(), uint32(conflicting.id)) ||

@@ -25,6 +25,8 @@ func TestRunningDiskIsStaleOnlyIfItsTrustedPeersConfirm(t *testing.T) {
 	require.Equal(t, conflictUndecided, node.validator.decideConflict(added))
 	westPeer.answer.VerifiedNodes = []uint32{4}
 	require.Equal(t, localDiskStale, node.validator.decideConflict(added))
+	westPeer.answer.VerifiedGenerations = []uint64{1}
+	require.Equal(t, conflictUndecided, node.validator.decideConflict(added), "node 4 has been rebuilt since its answer")
 	westPeer.answer = &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}}
 	require.Equal(t, conflictUndecided, node.validator.decideConflict(added))
 	europePeer.answer = &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}}

@@ -113,6 +113,7 @@ func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 	for _, other := range validator.peers.getOtherNodes() {
 		if other.isTrusted() {
 			answer.VerifiedNodes = append(answer.VerifiedNodes, uint32(other.id))
+			answer.VerifiedGenerations = append(answer.VerifiedGenerations, max(other.answer.GetGeneration(), other.position.GetGeneration()))
 			answer.PeerLedGroups = append(answer.PeerLedGroups, validator.getLedGroups(other, peer)...)
 		} else if other.isConflicting || other.isAbandoned() {
 			answer.ConflictingNodes = append(answer.ConflictingNodes, uint32(other.id))
