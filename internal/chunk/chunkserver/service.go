@@ -15,7 +15,7 @@ import (
 )
 
 // verificationConcurrency bounds the concurrent disk reads of one Verify call.
-const verificationConcurrency = 4
+const verificationConcurrency = 32
 
 // After verificationDuration, Verify starts no further read and answers for a prefix of its request, so that a slow disk makes progress.
 const verificationDuration = chunk.TransferTimeout / 6
