@@ -35,10 +35,6 @@ func (client *Client) RemoveAll(ctx context.Context, name string) error {
 // removeTree removes the directory root, which is an entry of parent. parentPath leads to parent.
 func (client *Client) removeTree(ctx context.Context, parentPath *txn.Path, parent Inode, root DirectoryEntry) error {
 	path := parentPath.Extend(txn.Name{Directory: volume.InodeID(parent), Name: root.Name}, volume.InodeID(root.Inode))
-	deepRemoval := DeepRemoval{Inodes: client.inodes, Root: root.Inode, ListEntries: client.inodes.listAllEntries, OnRemove: func(string) {}}
-	if err := deepRemoval.RunIfNeeded(txn.WithPath(ctx, path)); err != nil {
-		return err
-	}
 	var files []DirectoryEntry
 	unlinkFiles := func() (err error) {
 		for _, failure := range client.inodes.UnlinkFiles(txn.WithPath(ctx, path), root.Inode, files) {
@@ -63,14 +59,6 @@ func (client *Client) removeTree(ctx context.Context, parentPath *txn.Path, pare
 		return err
 	}
 	return ignoreAbsent(client.inodes.RemoveDirectory(txn.WithPath(ctx, parentPath), parent, root.Name))
-}
-
-func (inodes *InodeClient) listAllEntries(ctx context.Context, directory Inode) (entries []DirectoryEntry, err error) {
-	err = inodes.OpenDirectory(directory).visitAll(ctx, func(entry DirectoryEntry) error {
-		entries = append(entries, entry)
-		return nil
-	})
-	return entries, err
 }
 
 func ignoreAbsent(err error) error {

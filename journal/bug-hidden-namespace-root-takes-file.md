@@ -7,11 +7,8 @@
 - Fix: for the SETATTR of a hidden user other than 0, an inferred capability counts only while the inode has the user and group that the kernel was given.
 - Test: `mount/hidden_namespace_root_takes_foreign_file`.
 - Cost (reasoned): one read of the permissions for such a call. It gets `EPERM` if another mount has changed the owner, even to a mapped one.
-- Second fix: hidden user 0 had kept the exemption, also in a namespace that maps it, and so had every hidden caller with `--idmap`. There a former owner's `fchmod` succeeded (measured).
-  Now the capability of any hidden caller counts only for IDs that the kernel has found mapped: those of its copy, and those that the call assigns.
-  So two containers can still run the same `chown`. A refused call by path is repeated through `ESTALE`, now also with `--idmap`.
-- Its tests: `mount/hidden_host_root_takes_unmapped_file`, `TestPermissionsOfHiddenCallers`.
-- Its cost (measured): the real root, if hidden, gets `EPERM` for an open inode that another mount has given to other IDs, until an `fstat`. Its request
-  equals that of the namespace's root, and the kernel repeats no call on a descriptor, so one of the two must get the wrong answer.
-- Open: an independent test of the second fix showed that cost in `tar -x` on a mount with `--idmap`, which 4f320e9 completes (`mount/hidden_root_tar_fails_after_chown`).
-  The fix stays, because a reported error is less harmful than a former owner's silent access to another user's file.
+- Open: hidden user 0 keeps the exemption, also in a namespace that maps it, and so does every hidden caller with `--idmap`, where a former owner's `fchmod` succeeded.
+  `mount/hidden_host_root_takes_unmapped_file` is expected to fail.
+- Failed attempt (ac4416a, undone): any hidden caller's capability counted only for the IDs of the kernel's copy, and those that the call assigns. The real root's request is the same, so it was refused too.
+  Independent tests saw `tar -x` fail with `--idmap`, and lasting `ESTALE` from `chmod` of a bind-mounted file or of the mount point, without a fault.
+  `mount/hidden_root_tar_fails_after_chown` and `mount/hidden_root_cannot_chmod_idle_inode` guard against that.

@@ -23,6 +23,6 @@ So these caveats can be removed. No independent test has seen the changes.
 | Caveat | Attempt | Result | Why it was not adopted |
 |---|---|---|---|
 | Zeros after an appender's stall | A fill waits for the appender without a bound | No zeros in eight rounds, and reads waited up to 5.5 s. The unchanged build returned zeros in all six rounds with a stall (`mount/stalled_appender_exposes_zeros`). The tests of sizes and followers passed. | By reading, a fill can then wait for as long as a former appender stays runnable, while the lock's next holder waits for that fill. |
-| A new owner is denied `fchmod` | Write-only files are watched too; directories were not tried | `EPERM` in 0 of 20 calls instead of 20. `mount/hidden_root_tar_fails_after_chown` and `mount/hidden_root_cannot_futimens_after_chown` passed too. | Appenders then recall each other. With 18, a synced append took 147 to 187 ms instead of 48 to 92 ms, and beside a silent one 2.7 s instead of 0.04 s. Hundreds were not measured. |
+| A new owner is denied `fchmod` | Write-only files are watched too; directories were not tried | `EPERM` in 0 of 20 calls instead of 20. `mount/hidden_root_cannot_futimens_after_chown` passed too. | Appenders then recall each other. With 18, a synced append took 147 to 187 ms instead of 48 to 92 ms, and beside a silent one 2.7 s instead of 0.04 s. Hundreds were not measured. |
 | `ENOTCONN` after the supervisor's death | The daemon executes a supervisor, which adopts its descriptors | 1,614 of 1,614 reads succeeded, and so did an old descriptor. All failed on the unchanged build. | The mount then outlives its command, and a new `kivo mount` fails with "already mounted". Whatever restarts mounts would have to change too. |
 | `seekdir` to an old position fails | No limit of memory | With 120 open listings of 16,000 long names, the seek succeeded. The daemon had 374 MiB instead of 271 MiB. | Any user could then exhaust the daemon's memory sooner. |

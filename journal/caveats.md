@@ -65,7 +65,7 @@ Caveats that both pages state are above.
 | Without `CAP_SYS_ADMIN`, `mkdir` of a moved directory can get `ESTALE` | Two attempts, both undone | [mkdir](bug-mkdir-of-moved-directory.md) |
 | A hidden caller's groups and capabilities are unknown | Proof | [limits](kernel-limits.md), [permissions](bug-hidden-caller-permissions.md) |
 | Its `fchmod` clears the set-group-ID bit after a restart | An attempt narrowed it to mounts without `CAP_DAC_READ_SEARCH` | [restart](bug-hidden-fchmod-after-restart.md) |
-| Its capabilities do not count for an open file that another mount has given away | Proof while the kernel's owner is outdated: the real root's request equals that of a namespace's root. The attempt for a new owner keeps it current, and works for files. **Neither** for directories. | [namespace root](bug-hidden-namespace-root-takes-file.md), [attempts](caveat-attempts.md) |
+| A hidden user 0 keeps its capabilities for a file outside its namespace | Attempt. Its request equals that of the real root, which was then refused too. | [namespace root](bug-hidden-namespace-root-takes-file.md) |
 | Its `chown` to the user and group -1 keeps the set-ID bits | Attempt | [differences](bug-hidden-root-attribute-differences.md) |
 | A stall after a reply extends its timeout | Proof unless timeouts are 0 | [late replies](late-replies.md), [limits](kernel-limits.md) |
 | `getcwd` gives an old path | Proof | [moved directory](bug-moved-directory.md) |

@@ -103,3 +103,17 @@ data that `sendfile` had in its pipe. More reloads gave more zeros, which pointe
 The kernel's size can also count an append that is then lost to a full volume, and lie inside another mount's record. The next fill now raises it, as after a truncation.
 
 One read also failed with `EINTR`, because a slow region had used up the lowering's second. Only the waits between attempts count now.
+
+## A starved follower
+
+`TestFollowerSeesNoZerosAfterRemoteTruncation/64` read zeros in 2 of 135 runs with eight clusters on six cores, and twice in other runs at a load average near 200.
+A load of 12 logs whose 24 followers shared one core with four busy processes showed it too. Neither attempt helped, and neither was kept:
+
+| State | Truncations | Reads with zeros |
+|---|---|---|
+| Unchanged | 4,016 | 2 |
+| A raise waits for the caller of every short fill | 2,360 | 11 |
+| A raise forgets a caller only after a drop has woken it | 1,878 | 1 |
+| Both | 1,762 | 4 |
+
+The remaining cause is inferred to be the [reader's stall](kernel-page-limits.md) on a cached page, of which the daemon sees nothing. The test is unchanged, and can fail on an overloaded machine.

@@ -16,21 +16,19 @@ const overridingCapabilities = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<
 // withCaller returns the context of a mutation of the request's node or of names. The kernel has checked the
 // permissions on the inodes that it looked up; the shards repeat that on those that the mutation meets.
 func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) context.Context {
-	caller, class := handler.inferCaller(header, names)
-	if class == callerUnrestricted {
-		return handler.ctx
-	}
-	return client.WithCaller(handler.ctx, caller)
-}
-
-// inferCaller is readCaller with the inferred privileges of a hidden caller, for which it sets handler.hiddenChecks.
-func (handler *handler) inferCaller(header *fuse.InHeader, names []client.Name) (client.Caller, callerClass) {
 	caller, class := handler.readCaller(header, names)
-	if class == callerHidden {
+	switch class {
+	case callerUnrestricted:
+		return handler.ctx
+	case callerHidden:
 		handler.hiddenChecks = hiddenChecks{header.Unique, handler.listPassedChecks(header, names)}
 		inferPrivileges(&caller, handler.hiddenChecks.checks)
+		if len(caller.ApprovedInodes) > 0 && handler.mayLackCapability(header, handler.hiddenChecks.checks[0]) {
+			caller.ApprovedInodes = nil
+		}
+	case callerRestricted:
 	}
-	return caller, class
+	return client.WithCaller(handler.ctx, caller)
 }
 
 // getCaller reports false for a caller that no permission restricts. One that /proc hides has only its user and primary group.

@@ -130,8 +130,7 @@ func newCreatorCache() *lru.Cache[client.Inode, recentCreator] {
 }
 
 // findCreator returns the process whose open of file counts as creating. Callers without a process ID are all equal,
-// so theirs counts only before the first change, and not for an append to a file that lacks the private mode of mkstemp:
-// log rotation creates such files for other processes.
+// so theirs counts only before the first change.
 func (handler *handler) findCreator(file *openFile) (_ processIdentity, isFound bool) {
 	if !file.isWritable() {
 		return processIdentity{}, false
@@ -143,9 +142,7 @@ func (handler *handler) findCreator(file *openFile) (_ processIdentity, isFound 
 	if !previous.expectsReopen(time.Now()) {
 		return processIdentity{}, false
 	}
-	mode, _ := handler.cache.attributes.getModeAndParent(file.inode)
-	isPrivate := mode&(syscall.S_IRWXG|syscall.S_IRWXO) == 0
-	return previous.process, previous.process.id != 0 || !file.isAppender() || isPrivate
+	return previous.process, true
 }
 
 // recordCreator follows each open. PHP's tempnam closes the file that it has created, and the program opens it again.

@@ -128,6 +128,8 @@ type request struct {
 	reply reply
 	// hiddenChecks is from the last mutation of a caller that /proc hides.
 	hiddenChecks hiddenChecks
+	// isRepeatingLookup limits a LOOKUP to one repetition, so that a name that keeps changing cannot starve it.
+	isRepeatingLookup bool
 }
 
 // getInode returns the inode to pass to the client.

@@ -93,15 +93,12 @@ func inferPrivileges(caller *client.Caller, checks []passedCheck) {
 
 // mayLackCapability reports whether the capability that explains check may not apply to the inode any more. One from a user namespace
 // applies only to the owners that it maps, and the kernel does not refresh its copy of the owner for a SETATTR.
-// The IDs of that copy are mapped, and so are those that input assigns. Even user 0 may be in a namespace that maps no other.
-func (handler *handler) mayLackCapability(input *fuse.SetAttrIn, check passedCheck) bool {
+func (handler *handler) mayLackCapability(header *fuse.InHeader, check passedCheck) bool {
+	if header.Opcode != opcodeSetAttr || header.Uid == 0 || header.Uid == unknownID {
+		return false
+	}
 	current, err := handler.inodes.GetPermissions(handler.ctx, check.inode)
-	isKnown := check.checked != permissions{} && check.checked.mode != unknownMode
-	uid, hasUID := input.GetUID()
-	gid, hasGID := input.GetGID()
-	isUserMapped := isKnown && current.UID == check.checked.uid || hasUID && current.UID == uid
-	isGroupMapped := isKnown && current.GID == check.checked.gid || hasGID && current.GID == gid
-	return err != nil || !isUserMapped || !isGroupMapped
+	return err != nil || !check.checked.hasOwnerOf(permissions{uid: current.UID, gid: current.GID})
 }
 
 // hiddenChecks holds the checks that the kernel has made for the request with the ID unique.
@@ -110,11 +107,11 @@ type hiddenChecks struct {
 	checks []passedCheck
 }
 
-// getMutationStatus is getStatus for a call by path. If the shards have refused a hidden caller that may be user 0 because permissions changed after the kernel's
+// getMutationStatus is getStatus for a call by path. If the shards have refused a hidden user 0 because permissions changed after the kernel's
 // check, only the kernel knows whether a capability admits it. ESTALE makes it repeat the call with the current permissions.
 func (handler *handler) getMutationStatus(header *fuse.InHeader, err error) fuse.Status {
 	status := getStatus(err)
-	if status != fuse.EACCES && status != fuse.EPERM || header.Uid != 0 && header.Uid != unknownID || handler.hiddenChecks.unique != header.Unique {
+	if status != fuse.EACCES && status != fuse.EPERM || header.Uid != 0 || handler.hiddenChecks.unique != header.Unique {
 		return status
 	}
 	for _, check := range handler.hiddenChecks.checks {

@@ -25,7 +25,6 @@ func TestPermissionsOfHiddenCallers(t *testing.T) {
 		isolated.runInDirectory(t, "root_without_capabilities", testRootWithoutCapabilities)
 		isolated.runInDirectory(t, "capable_root", testCapableRoot)
 		isolated.runInDirectory(t, "root_beside_chown", testRootBesideChown)
-		isolated.runInDirectory(t, "root_after_chown", testRootAfterChown)
 		isolated.runInDirectory(t, "supplementary_group", testSupplementaryGroup)
 		isolated.runInDirectory(t, "hidden_revocation", testCreateAfterRevocation)
 		cluster.runInDirectory(t, "visible_revocation", testCreateAfterRevocation)
@@ -95,20 +94,6 @@ func testRootBesideChown(t *testing.T, cluster *testCluster) {
 		require.NoError(t, os.Chown(cluster.east+path, nobodyID, nobodyID))
 		changer.Wait()
 	}
-}
-
-// testRootAfterChown uses a descriptor whose owner is outdated in the kernel. The daemon cannot tell whether the caller's namespace maps the current one.
-func testRootAfterChown(t *testing.T, cluster *testCluster) {
-	writeFile(t, cluster.east+"/file", nil)
-	file := openFile(t, cluster.west+"/file", os.O_WRONLY|os.O_APPEND)
-	require.NoError(t, os.Chown(cluster.east+"/file", nobodyID, nobodyID))
-	require.ErrorIs(t, file.Chown(1, 1), unix.EPERM)
-	require.NoError(t, file.Chown(nobodyID, nobodyID), "the IDs that a call assigns are mapped")
-
-	require.NoError(t, os.Chown(cluster.east+"/file", 2, 2))
-	_, err := file.Stat()
-	require.NoError(t, err)
-	require.NoError(t, file.Chown(1, 1), "the kernel has checked the current owner")
 }
 
 func testSupplementaryGroup(t *testing.T, cluster *testCluster) {

@@ -52,6 +52,8 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	}
 	identity, err := handler.chooseIdentity(key, &entry, header.Pid, sequence)
 	if errors.Is(err, errNameChanged) {
+		handler.isRepeatingLookup = true
+		defer func() { handler.isRepeatingLookup = false }()
 		return handler.Lookup(nil, header, name, out)
 	} else if err != nil {
 		return getStatus(err)

@@ -59,26 +59,15 @@ func (cache *attributeCache) replaceOwner(inode client.Inode, uid, gid uint32) {
 // getChangeContext is withCaller for a SETATTR.
 func (handler *handler) getChangeContext(input *fuse.SetAttrIn, identity client.Inode) context.Context {
 	header := input.InHeader
+	if uid, hasUID := input.GetUID(); hasUID && uid != 0 && header.Uid == 0 && readThreadStatus(header.Pid) == "" {
+		// Only CAP_CHOWN lets a caller give an inode to another user. Other callers may have it only in a user namespace.
+		return client.WithCaller(handler.ctx, client.Caller{UID: header.Uid, Groups: []uint32{header.Gid}, ApprovedInodes: []client.Inode{handler.aliases.getInode(identity)}})
+	}
 	// setattr_prepare removes the set-group-ID bit from the request of a caller outside the inode's group.
 	if mode, hasMode := input.GetMode(); hasMode && mode&syscall.S_ISGID != 0 && readThreadStatus(header.Pid) == "" {
 		if checked := handler.cache.attributes.getCheckedPermissions(identity); checked != (permissions{}) {
 			header.Gid = checked.gid
 		}
 	}
-	caller, class := handler.inferCaller(&header, nil)
-	switch class {
-	case callerUnrestricted:
-		return handler.ctx
-	case callerHidden:
-		check := handler.hiddenChecks.checks[0]
-		// Only CAP_CHOWN lets a caller give an inode to another user.
-		if uid, hasUID := input.GetUID(); hasUID && uid != 0 && header.Uid == 0 {
-			caller.ApprovedInodes = []client.Inode{check.inode}
-		}
-		if len(caller.ApprovedInodes) > 0 && handler.mayLackCapability(input, check) {
-			caller.ApprovedInodes = nil
-		}
-	case callerRestricted:
-	}
-	return client.WithCaller(handler.ctx, caller)
+	return handler.withCaller(&header)
 }

@@ -58,7 +58,7 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	case handler.excludesRenames(name.Directory) || handler.excludesSources(name, entry) || handler.isRevalidation(name) || handler.excludesSources(name, entry):
 		handler.names.addBarrier(name, inode, added.barrierSequence)
 		return inode, nil
-	case handler.isNameChanged(name, inode):
+	case !handler.isRepeatingLookup && handler.isNameChanged(name, inode):
 		// An outdated alias would spend the caller's retry, whose lookup would then have a new conflict.
 		return 0, errNameChanged
 	case added.fileType == syscall.S_IFSOCK && handler.getResolvedInode(name) == 0:

@@ -1,7 +1,7 @@
 """`kivo rm -r` cannot remove a tree that is more than 4,096 directories deep, although mkdir can create it.
 
 Trigger: a recursive program has nested 4,200 directories. Expected: exit status 0 and no tree, as on 4f320e9.
-Actual: the shards refuse so long a path, and the removal from the top down can exceed 150 s on a busy machine. --control nests 200 directories.
+Actual: each removal carries its whole path, which the shards refuse with ELOOP. --control nests 200 directories.
 """
 
 import os

@@ -17,20 +17,11 @@ import (
 type Path struct {
 	parent *Path
 	check  *metapb.PathCheck
-	depth  int
 }
 
 // Extend returns path followed by name, which holds inode.
 func (path *Path) Extend(name Name, inode volume.InodeID) *Path {
-	return &Path{path, &metapb.PathCheck{Directory: uint64(name.Directory), Name: []byte(name.Name), Inode: uint64(inode)}, path.GetDepth() + 1}
-}
-
-// GetDepth returns the number of entries of path.
-func (path *Path) GetDepth() int {
-	if path == nil {
-		return 0
-	}
-	return path.depth
+	return &Path{path, &metapb.PathCheck{Directory: uint64(name.Directory), Name: []byte(name.Name), Inode: uint64(inode)}}
 }
 
 func (path *Path) listChecks() (checks []*metapb.PathCheck) {

@@ -126,9 +126,6 @@ func (t *transfer) removeTree(ctx context.Context, parent directory, name string
 	if opened.isMountRoot() {
 		return t.finishRemoval(ctx, parent, name, errMountRoot)
 	}
-	if err := t.removeDeepTree(ctx, opened); err != nil {
-		return t.finishRemoval(ctx, parent, name, err)
-	}
 	children, err := opened.listEntries(ctx, "")
 	if err == nil && !t.removeEntries(ctx, &target{directory: opened}, children) {
 		return false
@@ -140,22 +137,6 @@ func (t *transfer) removeTree(ctx context.Context, parent directory, name string
 		}
 	}
 	return t.finishRemoval(ctx, parent, name, err)
-}
-
-// removeDeepTree removes the subdirectories of opened if they are too deep for removeEntries.
-func (t *transfer) removeDeepTree(ctx context.Context, opened directory) error {
-	root, hasPathChecks := opened.(*volumeDirectory)
-	if !hasPathChecks || t.IsDryRun {
-		return nil
-	}
-	return client.DeepRemoval{
-		Inodes: root.inodes,
-		Root:   root.inode,
-		ListEntries: func(ctx context.Context, inode client.Inode) ([]client.DirectoryEntry, error) {
-			return root.volumeAccess.openDirectory(root.getPath("..."), inode).listEntries(ctx, "")
-		},
-		OnRemove: func(path string) { t.recordChange(ActionDelete, root, path) },
-	}.RunIfNeeded(root.withPath(ctx))
 }
 
 // finishRemoval records the outcome for name, and reports whether it is gone. Another client may have removed it first.
