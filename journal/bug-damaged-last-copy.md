@@ -8,6 +8,6 @@
 - **Fix.** The check uses `Verify`, for which each node reads its copies from the disk and compares their checksums.
 - **Regression.** An independent test of this fix found that a call to a disk with 150 ms per read timed out at every check, so its groups kept one copy. `Verify` now answers for a prefix after 5 s.
   With 4 concurrent reads, that test still found degraded chunks after 100 s.
-- **Tests.** `TestVerifyChunksFinishesOnASlowDisk`, `damaged_copy_passes_for_last_copy`, `TestVerifyChunksCountsOnlyCopiesThatMatchTheirChecksums`.
+- **Tests.** `TestVerifyChunksFinishesOnASlowDisk`, `slow_last_copy_is_never_replicated`, `damaged_copy_passes_for_last_copy`, `TestVerifyChunksCountsOnlyCopiesThatMatchTheirChecksums`.
 - **Cost** (reasoned). Each check reads all data of those groups on their survivors, 32 chunks at a time per node and not limited by `repair_rate`. Their refill starts that much later.
 - **Remains** (reasoned). Damage that arises between the check and the refill is a third fault, and loses the chunk if both nodes are removed.

@@ -5,6 +5,6 @@
   `two_missed_nodes_destroy_restored_cluster` failed once with the same status; that it had the same cause is inferred.
 - **Cause.** Its stored conflict concerned the peer's old generation. Its trusted peers had verified the new one, which it took for their acceptance of the old history.
 - **Fix.** An answer names the generation of each verified node. A running disk is not discarded while a trusted peer has verified a later generation than that of the conflict.
-- **Test.** `TestRunningDiskIsStaleOnlyIfItsTrustedPeersConfirm`.
+- **Tests.** `operator/ended_conflict_discards_restored_node`, `TestRunningDiskIsStaleOnlyIfItsTrustedPeersConfirm`.
 - **Cost** (reasoned). One more field in the answers of disk validation.
 - **Remains** (reasoned, not reproduced). A disk that is not yet validated makes no such comparison.
