@@ -16,3 +16,4 @@ An independent test of locks found that one idle mapping, such as SQLite's WAL i
 
 **Open.** An independent test measured a mapping whose descriptor was closed: 627 locks per second beside one, and 4 beside 200, against over 10,000 in version 2.
 `locks/closed_mapping_slows_every_unlock` is expected to fail.
+So is `locks/mapping_slows_every_unlock`, at times: beside an open descriptor the rate is usually a third or more of that without a mapping, but in one run of the whole suite it was a sixth.
