@@ -16,9 +16,10 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 has the rules that docs/formats.md lists.
 	ClusterVersion3 ClusterVersion = 3
-	// LatestClusterVersion is the highest version that this build can apply. Proposers always name it, which is
-	// safe because nodes exchange Raft messages only if they have the same one.
-	LatestClusterVersion = ClusterVersion3
+	// ClusterVersion4 has the rules that docs/formats.md lists. Each rule is a method of ClusterVersion.
+	ClusterVersion4 ClusterVersion = 4
+	// LatestClusterVersion is the highest version that this build can apply.
+	LatestClusterVersion = ClusterVersion4
 )
 
 // CheckSupported returns an error if only a newer build knows the rules of version.

@@ -27,7 +27,7 @@ type Writer interface {
 }
 
 // The first byte of a key in a shard's state names the package that stores it.
-// Each package uses the 16 values from its base.
+// Each package uses the 16 values from its base. Base 0x60 is reserved for snapshots, and 0x70 for tenants.
 const (
 	NamespaceBase byte = 0x10
 	LockBase      byte = 0x20

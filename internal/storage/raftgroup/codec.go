@@ -14,8 +14,8 @@ import (
 const (
 	// formatVersion stamps the stores.
 	formatVersion = 1
-	// wireVersion stamps envelopes and snapshot streams, so that no entry or state reaches a build that cannot apply it.
-	wireVersion = uint32(volume.LatestClusterVersion)
+	// wireVersion stamps envelopes and snapshot streams. Builds require equal values, so it does not follow the cluster version.
+	wireVersion = 3
 )
 
 // A replica ID holds the node ID in its high 32 bits. The low bits are 1 in a
