@@ -69,12 +69,13 @@ func (options *daemonOptions) getArguments(global *globalOptions) []string {
 
 type mountOptions struct {
 	daemonOptions
-	mountPoint string
-	stateFile  string
-	logFile    string
-	isReadOnly bool
-	isNoExec   bool
-	isDetached bool
+	mountPoint  string
+	stateFile   string
+	logFile     string
+	isReadOnly  bool
+	isNoExec    bool
+	isDetached  bool
+	isResumable bool
 }
 
 func newMountCommand(global *globalOptions) *cobra.Command {
@@ -104,6 +105,8 @@ the daemon if it dies. Unmount with umount, fusermount3 -u, SIGINT or SIGTERM.`,
 	flags.BoolVar(&options.isDetached, "detach", false, "return once the mount is ready, and keep it running in the background")
 	flags.StringVar(&options.logFile, "log-file", "", "with --detach, append logs to `file` (default: in "+rootLogDirectory+", or the user's cache directory)")
 	flags.StringVar(&options.stateFile, "state-file", "", "keep the process IDs in `file` while the mount is ready")
+	flags.BoolVar(&options.isResumable, "resumable", false, "never unmount, and let kivo csi replace the supervisor")
+	_ = flags.MarkHidden("resumable") // Fails only for an unknown flag.
 	return command
 }
 
@@ -126,6 +129,7 @@ func (options *mountOptions) run(ctx context.Context, global *globalOptions, onR
 		IsNoExec:        options.isNoExec,
 		DaemonArguments: append([]string{mountDaemonCommand}, options.getArguments(global)...),
 		StateFile:       options.stateFile,
+		IsResumable:     options.isResumable,
 		OnReady:         onReady,
 		Logger:          slog.With("mount", options.name),
 	})
@@ -162,7 +166,7 @@ func (options *mountOptions) startDetached(global *globalOptions) error {
 	defer logFile.Close()
 	arguments := append([]string{"mount"}, options.getArguments(global)...)
 	arguments = append(arguments, "--state-file="+options.stateFile, "--read-only="+strconv.FormatBool(options.isReadOnly),
-		"--no-exec="+strconv.FormatBool(options.isNoExec), options.mountPoint)
+		"--no-exec="+strconv.FormatBool(options.isNoExec), "--resumable="+strconv.FormatBool(options.isResumable), options.mountPoint)
 	return supervisor.StartDetached(arguments, logFile)
 }
 
@@ -184,7 +188,7 @@ func (options *mountOptions) openLogFile() (*os.File, error) {
 		name := url.PathEscape(strings.ReplaceAll(strings.TrimPrefix(options.mountPoint, "/"), "/", "-"))
 		path = filepath.Join(directory, fmt.Sprintf("%.200s.log", name))
 	}
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+	return supervisor.OpenLogFile(path)
 }
 
 func newMountDaemonCommand(global *globalOptions) *cobra.Command {

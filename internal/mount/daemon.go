@@ -52,9 +52,6 @@ type Options struct {
 func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := link.Table.Locks.MarkServed(); err != nil {
-		return fmt.Errorf("lock the lock record: %w", err)
-	}
 	if err := checkPageLimit(pageLimitPath); err != nil {
 		return err
 	}
@@ -116,6 +113,9 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	defer cancelClose()
 	select {
 	case <-link.Done():
+		if link.Table.IsResumable() && device.isConnected() {
+			connection.ExpectSuccessor()
+		}
 	case <-server.disconnected:
 	default:
 		if !link.Table.IsStopping() {

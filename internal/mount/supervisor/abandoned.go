@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,9 +19,28 @@ const (
 	abandonmentPollInterval = 10 * time.Millisecond
 )
 
-// MarkServed takes a POSIX lock, which ends with the calling daemon. The flock of the record lasts as long as any thread of the mount.
-func (record *LockRecord) MarkServed() error {
-	return unix.FcntlFlock(record.file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+// markServed takes a POSIX lock on the byte at the calling daemon's process ID, which ends with that daemon.
+// The flock of the record lasts as long as any thread of the mount.
+func (record *LockRecord) markServed() error {
+	return unix.FcntlFlock(record.file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: int64(os.Getpid()), Len: 1})
+}
+
+// listDaemons returns the process IDs from startPID up to endPID, exclusive, whose lock of markServed exists.
+func (record *LockRecord) listDaemons(startPID, endPID int) ([]int, error) {
+	if startPID == endPID {
+		return nil, nil
+	}
+	mark := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(startPID), Len: int64(endPID - startPID)}
+	if err := unix.FcntlFlock(record.file.Fd(), unix.F_GETLK, &mark); err != nil || mark.Type == unix.F_UNLCK {
+		return nil, err
+	}
+	pid := int(mark.Start)
+	if mark.Len != 1 {
+		return nil, fmt.Errorf("process %d has locked %d bytes of the lock record, expected 1", mark.Pid, mark.Len)
+	}
+	lower, lowerErr := record.listDaemons(startPID, pid)
+	higher, higherErr := record.listDaemons(pid+1, endPID)
+	return slices.Concat(lower, []int{pid}, higher), errors.Join(lowerErr, higherErr)
 }
 
 // staysAbandoned reports whether the mount has a thread, but no daemon, throughout abandonmentTimeout.
@@ -63,6 +83,18 @@ func (record *LockRecord) describesMount(mountPoint string) (deviceNumber uint64
 	status, statusErr := getCachedStatus(mountPoint)
 	err := errors.Join(headerErr, statusErr, unix.Fstat(int(record.file.Fd()), &recordStatus))
 	return header.DeviceNumber, err == nil && int(recordStatus.Uid) == os.Geteuid() && unix.Mkdev(status.Dev_major, status.Dev_minor) == header.DeviceNumber
+}
+
+// AbortMount ends the connection of the mount at mountPoint, and leaves it there as a dead mount.
+func AbortMount(mountPoint string) error {
+	status, err := getCachedStatus(mountPoint)
+	if err != nil {
+		return err
+	}
+	if err := abortConnection(mountPoint, unix.Mkdev(status.Dev_major, status.Dev_minor)); err != nil {
+		return fmt.Errorf("abort the connection of the mount at %s: %w", mountPoint, err)
+	}
+	return nil
 }
 
 func abortConnection(mountPoint string, deviceNumber uint64) error {

@@ -2,11 +2,11 @@ package supervisor
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -56,11 +56,9 @@ func runWatched(onBlocked func(), call func() error) error {
 // It also sleeps so in a page fault or an allocation before that call, so the call is read before the state.
 func isThreadBlocked(thread string) (isBlocked, isKnown bool) {
 	// An unprivileged process that is not dumpable can read only its status.
-	if call, err := os.ReadFile("/proc/" + thread + "/syscall"); err == nil {
-		field, _, _ := strings.Cut(string(call), " ")
-		if number, err := strconv.Atoi(field); err != nil || !slices.Contains(lockingSyscalls, number) {
-			return false, true
-		}
+	number, err := readSyscallNumber("/proc/" + thread)
+	if errors.Is(err, strconv.ErrSyntax) || err == nil && !slices.Contains(lockingSyscalls, number) {
+		return false, true
 	}
 	status, err := os.ReadFile("/proc/" + thread + "/status")
 	return bytes.Contains(status, []byte("\nState:\tD")), err == nil

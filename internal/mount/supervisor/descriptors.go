@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,17 +31,9 @@ func (mount *kernelMount) runWithoutDevice(call func() error) error {
 
 // closeDevicesInThread keeps the other descriptors, because the runtime may use its own on any thread.
 func (mount *kernelMount) closeDevicesInThread() error {
-	device := uint(mount.device.Fd())
-	if err := unix.CloseRange(device, device, unix.CLOSE_RANGE_UNSHARE); err != nil {
-		return err
-	}
-	// The daemons have a clone.
-	const directory = "/proc/thread-self/fd/"
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		if target, _ := os.Readlink(directory + entry.Name()); target == devicePath {
-			descriptor, _ := strconv.Atoi(entry.Name())
-			_ = unix.Close(descriptor)
+	for _, device := range []*os.File{mount.device, mount.daemonDevice} {
+		if err := unix.CloseRange(uint(device.Fd()), uint(device.Fd()), unix.CLOSE_RANGE_UNSHARE); err != nil {
+			return err
 		}
 	}
 	return nil

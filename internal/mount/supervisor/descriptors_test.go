@@ -17,7 +17,7 @@ func TestThreadThatWaitsForTheMountHoldsNoDevice(t *testing.T) {
 		defer device.Close()
 		devices[index] = device
 	}
-	mount := &kernelMount{device: devices[0]}
+	mount := &kernelMount{device: devices[0], daemonDevice: devices[1]}
 	for range 20 {
 		require.NoError(t, mount.runWithoutDevice(func() error {
 			for _, device := range devices {

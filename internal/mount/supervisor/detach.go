@@ -43,6 +43,27 @@ func StartDetached(arguments []string, logFile *os.File) error {
 	return errors.Join(errors.New("the mount supervisor exited before it was ready"), err, exitErr)
 }
 
+// OpenLogFile opens the log of a detached mount, which other mounts may share.
+func OpenLogFile(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+}
+
+// SetCgroup makes a process with attributes start in the cgroup v2 directory at path, unless that is empty. It creates the directory.
+func SetCgroup(attributes *syscall.SysProcAttr, path string) (closeCgroup func(), err error) {
+	if path == "" {
+		return func() {}, nil
+	}
+	var cgroup *os.File
+	if err = os.MkdirAll(path, 0o755); err == nil {
+		cgroup, err = os.Open(path)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cgroup for mounts: %w", err)
+	}
+	attributes.UseCgroupFD, attributes.CgroupFD = true, int(cgroup.Fd())
+	return func() { _ = cgroup.Close() }, nil
+}
+
 // Starter is the process that waits in [StartDetached].
 type Starter struct {
 	pipe *os.File

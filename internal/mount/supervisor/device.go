@@ -74,6 +74,8 @@ func cloneDevice(device *os.File) (*os.File, error) {
 type kernelMount struct {
 	path   string
 	device *os.File
+	// daemonDevice is the clone that all daemons serve. A request is answered through the clone from which it was read.
+	daemonDevice *os.File
 	// deviceNumber is st_dev of the mounted file system.
 	deviceNumber uint64
 }
@@ -97,7 +99,16 @@ func mountDevice(options Options) (*kernelMount, error) {
 	if err != nil {
 		return nil, errors.Join(err, ForceUnmount(options.MountPoint), device.Close())
 	}
-	return &kernelMount{path: options.MountPoint, device: device, deviceNumber: unix.Mkdev(status.Dev_major, status.Dev_minor)}, nil
+	daemonDevice, err := cloneDevice(device)
+	if err != nil {
+		return nil, errors.Join(err, ForceUnmount(options.MountPoint), device.Close())
+	}
+	deviceNumber := unix.Mkdev(status.Dev_major, status.Dev_minor)
+	return &kernelMount{path: options.MountPoint, device: device, daemonDevice: daemonDevice, deviceNumber: deviceNumber}, nil
+}
+
+func (mount *kernelMount) closeDevices() error {
+	return errors.Join(mount.daemonDevice.Close(), mount.device.Close())
 }
 
 // prepareMountPoint removes a mount whose processes have died, and refuses to cover a live one.
@@ -202,12 +213,15 @@ func (mount *kernelMount) isDisconnected() bool {
 	if err != nil {
 		return true
 	}
-	events := make([]unix.PollFd, 1)
-	err = connection.Control(func(descriptor uintptr) {
-		events[0].Fd = int32(descriptor)
-		_, _ = unix.Poll(events, 0)
-	})
-	return err != nil || events[0].Revents&unix.POLLERR != 0
+	var isDisconnected bool
+	err = connection.Control(func(descriptor uintptr) { isDisconnected = isDeviceDisconnected(int(descriptor)) })
+	return err != nil || isDisconnected
+}
+
+func isDeviceDisconnected(descriptor int) bool {
+	events := []unix.PollFd{{Fd: int32(descriptor)}}
+	_, _ = unix.Poll(events, 0)
+	return events[0].Revents&unix.POLLERR != 0
 }
 
 // watchUnmount returns a channel that is closed when the connection has ended.

@@ -39,6 +39,9 @@ func Attach() (*Link, error) {
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
+	if err := table.registerDaemon(); err != nil {
+		return nil, errors.Join(err, table.Close(), socket.Close())
+	}
 	if err := syscall.SetNonblock(deviceDescriptor, true); err != nil {
 		return nil, errors.Join(fmt.Errorf("make the FUSE descriptor non-blocking: %w", err), table.Close(), socket.Close())
 	}

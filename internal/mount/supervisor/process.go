@@ -60,7 +60,7 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 	command := newSelfCommand(supervisor.options.DaemonArguments)
 	command.Dir = "/"
 	command.Stderr = os.Stderr
-	command.ExtraFiles = []*os.File{supervisor.daemonDevice, supervisor.table.file, remoteSocket, supervisor.table.Locks.file}
+	command.ExtraFiles = []*os.File{supervisor.mount.daemonDevice, supervisor.table.file, remoteSocket, supervisor.table.Locks.file}
 	if err := command.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("start the mount daemon: %w", err), socket.Close())
 	}
@@ -203,7 +203,7 @@ func (daemon *daemonProcess) sendResult(id uint64, err error) {
 
 // stop asks the daemon to exit, also if it is paused, and kills it after killTimeout.
 func (daemon *daemonProcess) stop() error {
-	daemon.supervisor.table.layout.isStopping.Store(true)
+	daemon.supervisor.table.layout.isStopping.Store(!daemon.supervisor.expectsSuccessor())
 	_ = daemon.process.Signal(unix.SIGTERM)
 	_ = daemon.process.Signal(unix.SIGCONT)
 	select {

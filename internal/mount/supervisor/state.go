@@ -12,6 +12,11 @@ import (
 type State struct {
 	SupervisorPID int `json:"supervisor_pid"`
 	DaemonPID     int `json:"daemon_pid"`
+	// The other fields are for a [Standby], and are absent unless the mount is resumable.
+	// The first descriptor is the FUSE device.
+	SupervisorIdentity uint64 `json:"supervisor_identity,omitempty,string"`
+	DeviceNumber       uint64 `json:"device_number,omitempty"`
+	Descriptors        []int  `json:"descriptors,omitempty"`
 }
 
 // ReadState reads a state file. The error matches fs.ErrNotExist until the mount is ready.
@@ -25,6 +30,18 @@ func ReadState(path string) (State, error) {
 		return state, fmt.Errorf("parse state file %s: %w", path, err)
 	}
 	return state, nil
+}
+
+func (supervisor *supervisor) publishState(daemonPID int) error {
+	state := State{SupervisorPID: os.Getpid(), DaemonPID: daemonPID, SupervisorIdentity: uint64(supervisor.identity)}
+	if mount, table := supervisor.mount, supervisor.table; supervisor.options.IsResumable {
+		state.DeviceNumber = mount.deviceNumber
+		state.Descriptors = []int{int(mount.device.Fd()), int(mount.daemonDevice.Fd()), int(table.file.Fd()), int(table.Locks.file.Fd())}
+	}
+	if err := writeState(supervisor.options.StateFile, state); err != nil {
+		return fmt.Errorf("write the state file: %w", err)
+	}
+	return nil
 }
 
 func writeState(path string, state State) error {

@@ -6,12 +6,12 @@
 // its successor. Two channels connect the processes: a [HandleTable] in shared
 // memory, which outlives the daemon, and a socket for notifications that can
 // block in the kernel. The supervisor never opens a regular file on the mount.
+// A [Standby] in a third process can in turn replace the supervisor.
 package supervisor
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"runtime/debug"
@@ -48,6 +48,9 @@ type Options struct {
 	DaemonArguments []string
 	// StateFile, if not empty, holds the [State] while the mount is ready.
 	StateFile string
+	// IsResumable lets a [Standby] replace the supervisor, which needs a StateFile. The supervisor then
+	// never unmounts: if it exits without a successor, the dead mount keeps the directory below it hidden.
+	IsResumable bool
 	// OnReady, if not nil, is called once, when the first daemon is ready.
 	OnReady func()
 	Logger  *slog.Logger
@@ -59,46 +62,32 @@ type supervisor struct {
 	table    *HandleTable
 	notifier *Notifier
 	watchdog *watchdog
-	// daemonDevice is the clone that all daemons serve. A request is answered through the clone from which it was read.
-	daemonDevice *os.File
-	wasReady     bool
+	// identity is 0 unless the mount is resumable, and predecessor unless this process has resumed it.
+	identity, predecessor processIdentity
+	wasReady              bool
 	// readyTime is when a daemon was last known to be ready.
 	readyTime time.Time
 }
 
-// Run mounts and supervises daemons until the mount is unmounted or ctx ends.
-// It fails, and leaves nothing mounted, if the first daemon does not become ready.
+// Run mounts and supervises daemons until the mount is unmounted or ctx ends. In a process that a [Standby]
+// has started, it takes over the existing mount. It fails if the first daemon does not become ready.
 func Run(ctx context.Context, options Options) (err error) {
 	debug.SetMaxThreads(maxThreadCount)
-	table, err := NewHandleTable()
+	instance := &supervisor{options: options}
+	if os.Getenv(resumedVariable) != "" {
+		err = instance.adoptMount()
+	} else {
+		err = instance.createMount()
+	}
 	if err != nil {
 		return err
 	}
-	mount, err := mountDevice(options)
-	if err != nil {
-		return errors.Join(err, table.Close())
-	}
-	daemonDevice, err := cloneDevice(mount.device)
-	if err != nil {
-		return errors.Join(err, mount.unmount(), mount.device.Close(), table.Close())
-	}
-	if err := table.persistLocks(GetLockRecordPath(options.MountPoint, options.StateFile), mount.deviceNumber); err != nil {
-		options.Logger.Warn("locks are recorded only in memory, so a later mount will not stop their holders from writing", "error", err)
-	}
-	notifier := NewNotifier(mount.device)
-	instance := &supervisor{
-		options:  options,
-		mount:    mount,
-		table:    table,
-		notifier: notifier,
-		watchdog: startWatchdog(table, maxBlockedDrops, notifier.DropPages),
-
-		daemonDevice: daemonDevice,
-	}
+	instance.notifier = NewNotifier(instance.mount.device)
+	instance.watchdog = startWatchdog(instance.table, maxBlockedDrops, instance.notifier.DropPages)
 	defer func() {
 		// Pages cannot be dropped once the unmount has aborted the connection, so it comes after the daemon and the watchdog.
 		instance.watchdog.stop()
-		err = errors.Join(err, daemonDevice.Close(), mount.unmount(), mount.device.Close(), table.Close(), removeState(options.StateFile))
+		err = errors.Join(err, instance.releaseMount())
 	}()
 	// The deadlines are on a clock that omits a suspend.
 	stopWatch, err := suspend.Watch(instance.watchdog.expireDeadlines)
@@ -106,7 +95,58 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer stopWatch()
+	if instance.predecessor != 0 {
+		if err := instance.replacePredecessor(ctx); err != nil {
+			return err
+		}
+	}
 	return instance.restartDaemons(ctx)
+}
+
+func (supervisor *supervisor) createMount() (err error) {
+	options := supervisor.options
+	if supervisor.table, err = NewHandleTable(); err != nil {
+		return err
+	}
+	if options.IsResumable {
+		_, err = supervisor.claimTable()
+	}
+	if err == nil {
+		supervisor.mount, err = mountDevice(options)
+	}
+	if err != nil {
+		return errors.Join(err, supervisor.table.Close())
+	}
+	supervisor.table.layout.resume.deviceNumber = supervisor.mount.deviceNumber
+	if err := supervisor.table.persistLocks(GetLockRecordPath(options.MountPoint, options.StateFile), supervisor.mount.deviceNumber); err != nil {
+		options.Logger.Warn("locks are recorded only in memory, so a later mount will not stop their holders from writing", "error", err)
+	}
+	return nil
+}
+
+// expectsSuccessor reports whether a [Standby] would replace this supervisor if it exited now.
+func (supervisor *supervisor) expectsSuccessor() bool {
+	return supervisor.options.IsResumable && supervisor.wasReady && !supervisor.mount.isDisconnected()
+}
+
+func (supervisor *supervisor) releaseMount() (err error) {
+	isFinal := !supervisor.expectsSuccessor()
+	if !supervisor.options.IsResumable {
+		err = supervisor.mount.unmount()
+	}
+	err = errors.Join(err, supervisor.mount.closeDevices(), supervisor.table.Close())
+	if isFinal {
+		err = errors.Join(err, removeState(supervisor.options.StateFile))
+	}
+	return err
+}
+
+// cleanUpAfterDaemon ends the requests and drops the pages of a daemon that has halted.
+func (supervisor *supervisor) cleanUpAfterDaemon() {
+	if err := supervisor.table.failRequests(supervisor.mount.daemonDevice, time.Since(supervisor.readyTime) < lockRequestTimeout); err != nil {
+		supervisor.options.Logger.Error("unanswered grants stay in the lock record", "error", err)
+	}
+	supervisor.watchdog.expirePages()
 }
 
 func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
@@ -115,10 +155,7 @@ func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
 	for {
 		startTime := time.Now()
 		err := supervisor.runDaemon(ctx, unmounted)
-		if err := supervisor.table.failRequests(supervisor.daemonDevice, time.Since(supervisor.readyTime) < lockRequestTimeout); err != nil {
-			supervisor.options.Logger.Error("unanswered grants stay in the lock record", "error", err)
-		}
-		supervisor.watchdog.expirePages()
+		supervisor.cleanUpAfterDaemon()
 		if ctx.Err() != nil || supervisor.mount.isDisconnected() || !supervisor.wasReady {
 			return err
 		}
@@ -169,9 +206,8 @@ func (supervisor *supervisor) announceReady(daemonPID int) error {
 	if !supervisor.wasReady {
 		supervisor.mount.raiseReadAhead(supervisor.options.Logger)
 	}
-	state := State{SupervisorPID: os.Getpid(), DaemonPID: daemonPID}
-	if err := writeState(supervisor.options.StateFile, state); err != nil {
-		return fmt.Errorf("write the state file: %w", err)
+	if err := supervisor.publishState(daemonPID); err != nil {
+		return err
 	}
 	if !supervisor.wasReady && supervisor.options.OnReady != nil {
 		supervisor.options.OnReady()

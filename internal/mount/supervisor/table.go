@@ -58,6 +58,7 @@ type tableLayout struct {
 	slots    [MaxHandleCount]Slot
 	nodes    nodeLayout
 	requests requestLayout
+	resume   resumeLayout
 }
 
 // Slot describes one open file.
