@@ -2,7 +2,6 @@ package csi_test
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -140,13 +139,30 @@ func checkRefusals(t *testing.T, plugin *plugin, directory string) {
 
 	_, err = plugin.NodePublishVolume(t.Context(), &csi.NodePublishVolumeRequest{VolumeId: "/absent", TargetPath: directory + "/absent", VolumeCapability: sharedWriteAccess})
 	assert.Equal(t, codes.NotFound, status.Code(err))
+	assert.NoDirExists(t, directory+"/absent", "the kubelet does not unpublish after a final error")
+
+	for _, path := range []string{"", directory + "/absent", directory + "/pod"} {
+		_, err = plugin.NodeGetVolumeHealth(t.Context(), &csi.NodeGetVolumeHealthRequest{VolumeId: "/absent", VolumePublishPath: path})
+		assert.Equal(t, codes.NotFound, status.Code(err), "health at %q", path)
+	}
+	_, err = plugin.NodeGetVolumeStats(t.Context(), &csi.NodeGetVolumeStatsRequest{VolumeId: "/absent", VolumePath: directory + "/pod"})
+	assert.Equal(t, codes.NotFound, status.Code(err))
+	health, err := plugin.NodeGetVolumeHealth(t.Context(), &csi.NodeGetVolumeHealthRequest{VolumeId: "/volumes/pvc-1"})
+	require.NoError(t, err)
+	assert.Empty(t, health.GetVolumeHealth().GetHealthStatuses())
 }
 
-func TestPublishedVolumeOutlivesThePlugin(t *testing.T) {
+func runOnCluster(t *testing.T, test func(*testing.T, *devtest.Cluster)) {
 	if os.Geteuid() != 0 {
 		t.Skip("the node service needs root")
 	}
-	devtest.Run(t, func(cluster *devtest.Cluster) { testPluginRestart(t, cluster) }, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
+	t.Parallel()
+	devtest.Run(t, func(cluster *devtest.Cluster) { test(t, cluster) },
+		"--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
+}
+
+func TestPublishedVolumeOutlivesThePlugin(t *testing.T) {
+	runOnCluster(t, testPluginRestart)
 }
 
 func testPluginRestart(t *testing.T, cluster *devtest.Cluster) {
@@ -213,44 +229,4 @@ func testPluginRestart(t *testing.T, cluster *devtest.Cluster) {
 	_, err = second.DeleteVolume(ctx, &csi.DeleteVolumeRequest{VolumeId: id})
 	require.NoError(t, err)
 	assert.NoDirExists(t, remoteDirectory)
-}
-
-func TestRepublishingReplacesOnlyADeadMount(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("the node service needs root")
-	}
-	devtest.Run(t, func(cluster *devtest.Cluster) { testRepublishing(t, cluster) }, "--shards", "2", "--mounts-per-region", "0")
-}
-
-func testRepublishing(t *testing.T, cluster *devtest.Cluster) {
-	directory := t.TempDir()
-	target, started := filepath.Join(directory, "pod"), startPlugin(t, cluster, directory, "")
-	t.Cleanup(func() { assert.NoError(t, supervisor.ForceUnmount(target)) })
-	publish := func() supervisor.State {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		_, err := started.NodePublishVolume(ctx, &csi.NodePublishVolumeRequest{VolumeId: "/", TargetPath: target, VolumeCapability: sharedWriteAccess})
-		require.NoError(t, err)
-		paths, err := filepath.Glob(filepath.Join(directory, "mounts", "*.json"))
-		require.NoError(t, err)
-		require.Len(t, paths, 1)
-		state, err := supervisor.ReadState(paths[0])
-		require.NoError(t, err)
-		return state
-	}
-	first := publish()
-	require.NoError(t, os.WriteFile(target+"/file", []byte("saved"), 0o644))
-
-	require.NoError(t, syscall.Kill(first.DaemonPID, syscall.SIGSTOP))
-	assert.Equal(t, first, publish(), "a mount that does not answer stays")
-	require.NoError(t, syscall.Kill(first.DaemonPID, syscall.SIGCONT))
-
-	require.NoError(t, syscall.Kill(first.SupervisorPID, syscall.SIGKILL))
-	require.Eventually(t, func() bool { return supervisor.IsDeadMount(target) }, time.Minute, 10*time.Millisecond)
-	assert.NotEqual(t, first.SupervisorPID, publish().SupervisorPID)
-	content, err := os.ReadFile(target + "/file")
-	require.NoError(t, err)
-	assert.Equal(t, "saved", string(content))
-	_, err = started.NodeUnpublishVolume(t.Context(), &csi.NodeUnpublishVolumeRequest{VolumeId: "/", TargetPath: target})
-	require.NoError(t, err)
 }

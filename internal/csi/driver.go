@@ -1,8 +1,8 @@
 // Package csi is the Container Storage Interface plugin. A CSI volume is a
 // directory of the Kivo volume, and its ID is the absolute path of that directory.
 //
-// The plugin keeps no state in memory and serves no file I/O. Each published
-// volume is a detached kivo mount, so pods do not notice a restart of the plugin.
+// The plugin serves no file I/O. Each published volume is a detached kivo mount, so pods do not notice
+// a restart of the plugin. While it runs, it also keeps their connections open and replaces their supervisors.
 package csi
 
 import (
@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -22,6 +23,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/process/version"
 )
 
@@ -54,9 +56,19 @@ func GetSocketPath(endpoint string) (string, error) {
 
 // Serve serves the identity, controller and node services until ctx ends.
 func Serve(ctx context.Context, options Options) error {
-	if err := os.MkdirAll(options.StateDirectory, 0o700); err != nil {
+	var err error
+	// The supervisors have the absolute paths of their state files among their arguments.
+	if options.StateDirectory, err = filepath.Abs(options.StateDirectory); err == nil {
+		err = os.MkdirAll(options.StateDirectory, 0o700)
+	}
+	if err != nil {
 		return fmt.Errorf("create the state directory: %w", err)
 	}
+	standbys := newStandbySet(supervisor.StandbyOptions{
+		LogPath: filepath.Join(options.StateDirectory, logFileName), Cgroup: options.MountCgroup, Logger: options.Logger,
+	})
+	standbys.logFailure(standbys.scanStateDirectory(options.StateDirectory))
+	go standbys.runScans(ctx, options.StateDirectory)
 	listener, err := listenUnix(options.SocketPath)
 	if err != nil {
 		return err
@@ -71,7 +83,7 @@ func Serve(ctx context.Context, options Options) error {
 		}))
 	csi.RegisterIdentityServer(server, identityService{})
 	csi.RegisterControllerServer(server, &controllerService{options: options})
-	csi.RegisterNodeServer(server, &nodeService{options: options})
+	csi.RegisterNodeServer(server, &nodeService{options: options, standbys: standbys})
 	defer context.AfterFunc(ctx, server.GracefulStop)()
 	options.Logger.Info("CSI plugin started", "socket", options.SocketPath, "node", options.NodeID, "region", options.Region)
 	if err := server.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/mount"
-	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // probeTimeout is the time after which a mount that does not answer counts as inaccessible.
@@ -28,6 +27,7 @@ type nodeService struct {
 	csi.UnimplementedNodeServer
 	options    Options
 	operations operationSet
+	standbys   *standbySet
 	// probes keeps a mount that does not answer from blocking more than one thread.
 	probes singleflight.Group
 }
@@ -67,22 +67,7 @@ func (service *nodeService) NodePublishVolume(ctx context.Context, request *csi.
 	if attributes := request.GetVolumeContext(); attributes[kubernetesPrefix+"pod.name"] != "" {
 		name = attributes[kubernetesPrefix+"pod.namespace"] + "/" + attributes[kubernetesPrefix+"pod.name"]
 	}
-	checkDead := func() (bool, error) {
-		// The kubelet repeats this call, so a mount that does not answer must not block it, or the unpublishing after it.
-		_, err := service.probeMount(ctx, target)
-		if errors.Is(err, errMountDiscarded) {
-			// The backup may lack the volume. Unmounting would then expose a directory of the node for good.
-			return true, findVolume(ctx, service.options, id)
-		}
-		return errors.Is(err, unix.ENOTCONN), nil
-	}
-	if err := newPublication(service.options, target).publish(ctx, name, flags, checkDead); status.Code(err) == codes.Internal {
-		// The mount reports its failure only as text.
-		if findErr := findVolume(ctx, service.options, id); status.Code(findErr) == codes.NotFound {
-			return nil, findErr
-		}
-		return nil, err
-	} else if err != nil {
+	if err := service.newPublication(id, target).publish(ctx, name, flags); err != nil {
 		return nil, err
 	}
 	return &csi.NodePublishVolumeResponse{}, nil
@@ -97,7 +82,7 @@ func getMountFlags(request *csi.NodePublishVolumeRequest) ([]string, error) {
 		options = append(options, "ro")
 	}
 	flags, err := translateMountFlags(options)
-	return append([]string{"--subdir=" + request.GetVolumeId()}, flags...), err
+	return append([]string{subdirectoryFlag + request.GetVolumeId()}, flags...), err
 }
 
 // translateMountFlags returns the flags of kivo mount for options. Errors omit their values, which may be secret.
@@ -125,7 +110,7 @@ func (service *nodeService) NodeUnpublishVolume(ctx context.Context, request *cs
 		return nil, err
 	}
 	defer end()
-	if err := newPublication(service.options, target).unpublish(ctx); err != nil {
+	if err := service.newPublication(request.GetVolumeId(), target).unpublish(ctx); err != nil {
 		return nil, status.Error(codes.Internal, err.Error())
 	}
 	return &csi.NodeUnpublishVolumeResponse{}, nil
@@ -135,6 +120,9 @@ func (service *nodeService) NodeGetVolumeStats(ctx context.Context, request *csi
 	id, path := request.GetVolumeId(), request.GetVolumePath()
 	if err := cmp.Or(requireField("volume_id", id), requireField("volume_path", path), checkVolumeID(id), checkMounted(path)); err != nil {
 		return nil, err
+	}
+	if !service.newPublication(id, path).hasVolume() {
+		return nil, status.Errorf(codes.NotFound, "volume %s is not published at %s", id, path)
 	}
 	usage, err := service.probeMount(ctx, path)
 	if err != nil {
@@ -154,24 +142,37 @@ func (service *nodeService) NodeGetVolumeHealth(ctx context.Context, request *cs
 	if err := cmp.Or(requireField("volume_id", id), checkVolumeID(id)); err != nil {
 		return nil, err
 	}
-	health := &csi.VolumeHealth{VolumeId: id}
-	// Only a published volume has a condition on this node.
+	health, err := &csi.VolumeHealth{VolumeId: id}, error(nil)
+	reason := "MountUnavailable"
 	if path != "" {
-		err := checkMounted(path)
-		if err == nil {
+		if err = checkMounted(path); err == nil {
 			_, err = service.probeMount(ctx, path)
 		}
-		if err != nil {
-			health.HealthStatuses = []*csi.VolumeHealth_VolumeHealthEntry{{
-				Status: csi.VolumeHealthErrorType_INACCESSIBLE, Reason: "MountUnavailable", Message: status.Convert(err).Message(),
-			}}
+	}
+	// A mount that works proves that its own volume exists. For any other, only the cluster can tell.
+	if path == "" || err != nil || !service.newPublication(id, path).hasVolume() {
+		findContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		findErr := findVolume(findContext, service.options, id)
+		switch {
+		case status.Code(findErr) == codes.NotFound:
+			return nil, findErr
+		case err == nil && path != "":
+			return nil, status.Errorf(codes.NotFound, "volume %s is not published at %s", id, path)
+		case err == nil:
+			err, reason = findErr, "ClusterUnavailable"
 		}
+	}
+	if err != nil {
+		health.HealthStatuses = []*csi.VolumeHealth_VolumeHealthEntry{{
+			Status: csi.VolumeHealthErrorType_INACCESSIBLE, Reason: reason, Message: status.Convert(err).Message(),
+		}}
 	}
 	return &csi.NodeGetVolumeHealthResponse{VolumeHealth: health}, nil
 }
 
 func checkMounted(path string) error {
-	if !supervisor.IsMountPoint(path) {
+	if !isVolumeMounted(path) {
 		return status.Errorf(codes.NotFound, "nothing is mounted at %s", path)
 	}
 	return nil
