@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -19,7 +18,6 @@ import (
 	"github.com/kivane/kivo/internal/chunk/chunkclient"
 	"github.com/kivane/kivo/internal/client/datacache"
 	"github.com/kivane/kivo/internal/client/lockclient"
-	"github.com/kivane/kivo/internal/client/lostwrites"
 	"github.com/kivane/kivo/internal/client/metacache"
 	"github.com/kivane/kivo/internal/client/metareader"
 	"github.com/kivane/kivo/internal/client/router"
@@ -59,8 +57,7 @@ type Options struct {
 	SessionStore SessionStore
 	// PositionStore, if not nil, keeps this client out of a volume that was restored behind the store's last client.
 	PositionStore PositionStore
-	// WriterID lets this client continue the files of one that has died; see [InodeClient.InheritFile].
-	// No two running clients may have the same. 0 selects a random one.
+	// WriterID is ignored.
 	WriterID uint64
 	// Dial, if not nil, opens the connections to nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
@@ -143,7 +140,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 // Inodes returns the inode-based API of the client.
 func (client *Client) Inodes() *InodeClient { return client.inodes }
 
-// Close commits buffered changes until ctx ends, returns leases and locks, and ends
+// Close refuses further changes, commits the buffered ones until ctx ends, returns leases and locks, and ends
 // the session. It fails if a change was not committed. Later calls of Close return nil.
 func (client *Client) Close(ctx context.Context) (err error) {
 	client.close.Do(func() {
@@ -156,7 +153,6 @@ func (client *Client) Close(ctx context.Context) (err error) {
 // InodeClient is the inode-based API. Its errors are not wrapped in a [fs.PathError].
 // A call on an inode that no longer exists fails with ESTALE.
 type InodeClient struct {
-	writerID     uint64
 	clusterID    string
 	pool         *transport.Pool
 	router       *router.Router
@@ -166,7 +162,6 @@ type InodeClient struct {
 	data         *datacache.Cache
 	writes       *writeback.Table
 	writeLeases  *writelease.Manager
-	marks        *lostwrites.Marker
 	transactions *txn.Coordinator
 	locks        *lockclient.Manager
 	mappings     mappings
@@ -206,7 +201,6 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 
 	inodes := &InodeClient{
 		clusterID: endpoint.Cluster.ID,
-		writerID:  cmp.Or(options.WriterID, rand.Uint64()|1),
 		pool:      transport.NewPool(endpoint, getClusterMap),
 		cache:     metacache.New(options.CacheSize / 2),
 		notifier:  newNotifier(options.Observer),
@@ -225,7 +219,6 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		CommitChanges: inodes.commitChanges, ListOpenInodes: func() []volume.InodeID { return inodes.writes.ListInodes() },
 		Leases: inodes.writeLeases, Logger: options.Logger,
 	})
-	inodes.marks = lostwrites.NewMarker(inodes.sendMark)
 	inodes.writes = writeback.NewTable(writeback.Config{
 		BufferSize:       options.WriteBufferSize,
 		GetSession:       inodes.getWritableSession,
@@ -233,9 +226,6 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		Metadata:         inodes.metadata,
 		Chunks:           inodes.chunks,
 		Data:             inodes.data,
-		Marks:            inodes.marks,
-		WriterID:         inodes.writerID,
-		IsComplete:       inodes.isComplete,
 		RunUninterrupted: runUninterrupted,
 		OnDiverged:       inodes.notifier.invalidateInode,
 		Logger:           options.Logger,
@@ -280,15 +270,16 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 	return inodes, nil
 }
 
-// getWritableSession returns the session for a change, or the reason why changes are refused.
+// getWritableSession returns the current session, and the reason if changes are refused.
 func (inodes *InodeClient) getWritableSession() (*router.Session, error) {
 	session := inodes.router.Session()
 	return session, cmp.Or(session.Err(), inodes.locks.CheckWritable())
 }
 
 func (inodes *InodeClient) close(ctx context.Context) error {
-	inodes.writes.DeregisterAll()
-	err := cmp.Or(inodes.writes.SyncAll(ctx), inodes.writes.ReportLosses(), inodes.marks.CommitAll(ctx))
+	inodes.writes.StopChanges()
+	err := cmp.Or(inodes.writes.SyncAll(ctx), inodes.writes.ReportLosses(), inodes.writes.Marks().CommitAll(ctx))
+	inodes.writes.RemoveFences(ctx)
 	// If changes are still in flight, the locks pass on only after the session is fenced.
 	if ctx.Err() == nil {
 		inodes.locks.Close()
@@ -303,8 +294,7 @@ func (inodes *InodeClient) close(ctx context.Context) error {
 // releaseResources stops everything but the router, which is closed or was never opened.
 func (inodes *InodeClient) releaseResources() {
 	inodes.transactions.Close()
-	inodes.writes.Wait()
-	inodes.marks.Close()
+	inodes.writes.Close()
 	inodes.data.Close()
 	inodes.chunks.Close()
 	inodes.pool.Close()

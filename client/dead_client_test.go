@@ -28,11 +28,11 @@ func runWithEachFailure(t *testing.T, test func(t *testing.T, cluster *testclust
 	})
 }
 
-// countCreateTrips saves the empty file name, and returns the round trips of its create. Its close must take one, to deregister.
+// countCreateTrips saves the empty file name, and returns the round trips of its create. Its close must take none.
 func (c *testClient) countCreateTrips(name string) int {
 	var file *client.File
 	tripCount := countTrips(westRoundTrip, func() { file = c.open(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC) })
-	require.Equal(c.t, 1, countTrips(westRoundTrip, func() { require.NoError(c.t, file.Close()) }))
+	require.Zero(c.t, countTrips(westRoundTrip, func() { require.NoError(c.t, file.Close()) }))
 	return tripCount
 }
 

@@ -37,7 +37,7 @@ func TestPinnedWriteUndoesNoChangeOfAnExpiredLease(t *testing.T) {
 				mapper.save("file", nil)
 				file, mapped := silent.open("file", os.O_WRONLY), mapper.open("file", os.O_RDWR)
 				writeAll(t, file, []byte("...."))
-				// This commits the write, and unlike Sync keeps the registration.
+				// This commits the write.
 				require.NoError(t, silent.Truncate(t.Context(), "file", 4))
 				silent.requireContent("file", []byte("...."))
 
@@ -80,12 +80,45 @@ func TestMappingAfterAppendPinFencesEarlierLeases(t *testing.T) {
 				require.NoError(t, err)
 				defer appendPin.Release()
 				if expectedErrno != 0 {
+					// The pin ignores its recall, so its fence stays.
 					mappingPin, err := holder.Inodes().PinWriteLease(t.Context(), inode, func() {})
 					require.NoError(t, err)
 					defer mappingPin.Release()
 				}
 				cluster.Heal("all")
 				require.Equal(t, expectedErrno, client.GetErrno(file.Close()))
+			})
+		})
+	}
+}
+
+func TestPinWithoutStoresLosesNoChangeOfAnExpiredLease(t *testing.T) {
+	for name, test := range map[string]struct {
+		flags           int
+		data            []byte
+		expectedContent []byte
+	}{
+		"append":      {os.O_APPEND, []byte("new"), []byte("oldnew")},
+		"overwrite":   {0, []byte("new"), []byte("new")},
+		"with chunks": {0, generateData("new", 200_000), generateData("new", 200_000)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+				silent, reader := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+				reader.save("file", []byte("old"))
+				file, inode := silent.open("file", os.O_WRONLY|test.flags), reader.open("file", os.O_RDWR).Handle().Inode()
+				writeAll(t, file, test.data)
+				cluster.Partition(silent.host.Name)
+				recalled := make(chan struct{})
+				pin, err := reader.Inodes().PinWriteLease(t.Context(), inode, func() { close(recalled) })
+				require.NoError(t, err)
+				go func() {
+					<-recalled
+					pin.Release()
+				}()
+				cluster.Heal("all")
+				require.NoError(t, file.Close())
+				reader.requireContent("file", test.expectedContent)
 			})
 		})
 	}

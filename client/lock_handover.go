@@ -66,7 +66,7 @@ func (handle *Handle) commitGuardedChanges(ctx context.Context) error {
 
 // checkLossSince fails if buffered changes of any file were lost after startTime.
 func (inodes *InodeClient) checkLossSince(startTime time.Time) error {
-	if inodes.marks.GetLastLossTime().After(startTime) {
+	if inodes.writes.Marks().GetLastLossTime().After(startTime) {
 		return errGuardedChangesLost
 	}
 	return nil

@@ -7,10 +7,8 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/client/lostwrites"
-	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/client/writeback"
-	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -18,27 +16,45 @@ import (
 // Its handles then fail as after a loss of the client's own, and so do Rename and Link on every client, until it is truncated to 0. It does not block.
 // The client marks the losses of its own buffer by itself.
 func (inodes *InodeClient) MarkLostWrites(inode Inode) {
-	inodes.writes.AddLoss(volume.InodeID(inode), lostwrites.Mark)
+	id, token := volume.InodeID(inode), lostwrites.UnknownToken
+	if inodes.writeLeases.IsPinned(id) {
+		token = cmp.Or(inodes.writes.GetOrigin(id).Token, token)
+	}
+	inodes.writes.Marks().Add(id, token)
+	inodes.writes.AddLoss(id)
+}
+
+// WriteOrigin identifies the write lease under which changes were buffered.
+type WriteOrigin struct {
+	// Token rises with each lease of the file.
+	Token uint64
+	// Session is the ID of the session that held the lease.
+	Session uint64
+}
+
+// GetWriteOrigin returns the origin of the file's latest buffered change or pin, or the zero value. It does not block.
+func (handle *Handle) GetWriteOrigin() WriteOrigin {
+	return WriteOrigin(handle.inodes.writes.GetOrigin(handle.descriptor.ID()))
 }
 
 // InheritedState is what a client that has died left of a file.
 type InheritedState struct {
 	// IsUnsettled is set if [InodeClient.IsSettled] was false.
 	IsUnsettled bool
+	// WriteToken is the Token of the last [Handle.GetWriteOrigin], or 0 if that is unknown.
+	// With it, a file that another client has truncated to 0 since is not marked.
+	WriteToken uint64
 	// HasUnsyncedLoss is the last result of [InodeClient.HasUnsyncedLoss].
 	HasUnsyncedLoss bool
 }
 
-// InheritFile takes over a file that an earlier client with the same Options.WriterID had open for writing.
-// It must be called once for inode, before any other call on it. It does not block.
+// InheritFile takes over the losses of a client that has died. It must precede any other call on inode, and does not block.
 func (inodes *InodeClient) InheritFile(inode Inode, state InheritedState) {
-	switch id := volume.InodeID(inode); {
-	case state.IsUnsettled:
-		inodes.writes.AddLoss(id, lostwrites.MarkIfRegistered|lostwrites.Deregister)
-	case state.HasUnsyncedLoss:
-		inodes.writes.AddLoss(id, lostwrites.Deregister)
-	default:
-		inodes.marks.Add(id, lostwrites.Deregister)
+	if state.IsUnsettled {
+		inodes.writes.Marks().Add(volume.InodeID(inode), cmp.Or(state.WriteToken, lostwrites.UnknownToken))
+	}
+	if state.IsUnsettled || state.HasUnsyncedLoss {
+		inodes.writes.AddLoss(volume.InodeID(inode))
 	}
 }
 
@@ -52,68 +68,25 @@ func (inodes *InodeClient) ForgetUnsyncedLoss(inode Inode) {
 	inodes.writes.ForgetLoss(volume.InodeID(inode))
 }
 
-// IsComplete reports whether inode has neither lost writes nor a writer whose session has ended. It takes a commit.
+// IsComplete reports whether inode has no mark of lost writes. It takes a commit.
 func (inodes *InodeClient) IsComplete(ctx context.Context, inode Inode) (bool, error) {
-	isComplete, err := inodes.isComplete(ctx, volume.InodeID(inode))
-	return isComplete, convertError(err)
-}
-
-func (inodes *InodeClient) isComplete(ctx context.Context, inode volume.InodeID) (bool, error) {
-	if err := inodes.marks.Commit(ctx, inode, lostwrites.AnyUpdate); err != nil {
-		return false, err
-	}
-	err := inodes.executeWrite(ctx, &metapb.Write{Inode: uint64(inode), Writer: &metapb.WriterUpdate{Id: inodes.writerID, RequiresCompleteness: true}})
-	if err == error(syscall.EIO) { //nolint:errorlint // Only the shard's own errno counts.
-		return false, nil
-	}
-	return err == nil, err
+	mark, err := inodes.writes.ReadMark(ctx, volume.InodeID(inode))
+	return err == nil && !mark.IsSet, convertError(err)
 }
 
 // CommitLostWritesMark waits until other clients see the mark of inode, if it has one.
 // After a failure the client keeps trying in the background.
 func (inodes *InodeClient) CommitLostWritesMark(ctx context.Context, inode Inode) error {
-	return convertError(inodes.marks.Commit(ctx, volume.InodeID(inode), lostwrites.AnyMark))
+	return convertError(inodes.writes.Marks().Commit(ctx, volume.InodeID(inode)))
 }
 
 // IsSettled reports whether every buffered change of inode is either durable or durably marked as lost. It does not block.
 func (inodes *InodeClient) IsSettled(inode Inode) bool {
-	return !inodes.writes.HasChanges(volume.InodeID(inode)) && inodes.marks.GetPending(volume.InodeID(inode))&lostwrites.AnyMark == 0
+	return !inodes.writes.HasChanges(volume.InodeID(inode)) && !inodes.writes.Marks().IsPending(volume.InodeID(inode))
 }
 
 // HasLostWrites reports whether buffered changes of the file were lost since the open. It stays usable after Release.
 func (handle *Handle) HasLostWrites() bool { return handle.descriptor.Err() != nil }
-
-// sendMark is one attempt at update.
-func (inodes *InodeClient) sendMark(inode volume.InodeID, update lostwrites.Update) error {
-	if update&lostwrites.Mark != 0 {
-		if err := inodes.executeWrite(context.Background(), &metapb.Write{Inode: uint64(inode), MarksLostWrites: true}); err != nil {
-			return err
-		}
-	}
-	if update == lostwrites.Mark {
-		return nil
-	}
-	return inodes.executeWrite(context.Background(), &metapb.Write{Inode: uint64(inode), Writer: &metapb.WriterUpdate{
-		Id: inodes.writerID, HasLostWrites: update&lostwrites.MarkIfRegistered != 0, Deregisters: update&lostwrites.Deregister != 0,
-	}})
-}
-
-// executeWrite commits a Write that changes no content, and so needs no lease and is not refused under a lost lock.
-// It succeeds if the file was deleted, or if its number is invalid.
-func (inodes *InodeClient) executeWrite(ctx context.Context, write *metapb.Write) error {
-	inode, stamp := volume.InodeID(write.Inode), inodes.cache.NewStamp()
-	operation := metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})
-	response, err := inodes.router.Session().Execute(ctx, inode.Shard(), operation, func(reply router.Reply) {
-		if !write.IsWriterUpdate() {
-			inodes.metadata.InstallResult(reply, stamp, volume.InodeKey(inode))
-		}
-	})
-	err = cmp.Or(err, response.GetResult().GetNamespace().GetError())
-	if err == error(syscall.ESTALE) || errors.Is(err, router.ErrInvalidRequest) { //nolint:errorlint // Only the shard's own errno counts.
-		return nil
-	}
-	return err
-}
 
 // ListIncompleteFiles returns the files whose lost writes made the Rename of a directory above them fail with err.
 func ListIncompleteFiles(err error) (files []Inode) {
@@ -171,5 +144,5 @@ func (inodes *InodeClient) prepareLink(ctx context.Context, inode volume.InodeID
 			return err
 		}
 	}
-	return inodes.marks.Commit(ctx, inode, lostwrites.AnyUpdate)
+	return inodes.writes.Marks().Commit(ctx, inode)
 }

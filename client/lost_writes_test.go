@@ -256,90 +256,97 @@ func TestUnsyncedLossFailsTheFirstMoveOfItsDirectory(t *testing.T) {
 	})
 }
 
-func TestFileOfACutOffWriterReplacesNothingButCanBeRotated(t *testing.T) {
+func TestFileOfACutOffWriterHoldsWhatWasCommittedAndGainsAnyName(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
-		remote := makeDirectoryInOtherShard(t, east)
-		targets := []string{"file", remote + "/file"}
-		for _, name := range append(targets, "overwritten", "mapped", "idle", "closed") {
-			east.save(name, []byte("old"))
+		remote, names := makeDirectoryInOtherShard(t, east), []string{"overwritten", "appended", "mapped"}
+		for _, name := range names {
+			east.save(name, []byte("committed"))
+			east.save(remote+"/"+name, []byte("old"))
 		}
-		idle := west.open("idle", os.O_WRONLY)
-		writeAll(t, idle, []byte("new"))
-		waitUntil(t, "the background commit has ended", func() bool { return west.Inodes().IsSettled(idle.Handle().Inode()) })
-		closed := west.open("closed", os.O_WRONLY)
-		writeAll(t, closed, []byte("new"))
-		require.NoError(t, closed.Sync())
-		require.NoError(t, closed.Close())
 		pin, err := west.Inodes().PinWriteLease(ctx, west.stat("mapped").Inode, func() {})
 		require.NoError(t, err)
 		defer pin.Release()
-		unsaved := []*client.File{west.open("overwritten", os.O_WRONLY), west.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)}
-		for _, file := range unsaved {
+		for _, file := range []*client.File{west.open("overwritten", os.O_WRONLY), west.open("appended", os.O_WRONLY|os.O_APPEND)} {
 			writeAll(t, file, []byte("unsaved"))
 		}
 		cluster.Partition(west.host.Name)
+		time.Sleep(2 * volume.SessionTerm)
 
-		for _, source := range []string{"overwritten", "log", "mapped", "idle"} {
-			for _, target := range targets {
-				// A new client has no cached fact about the target.
-				require.ErrorIs(t, connectClient(t, cluster, "europe").Rename(ctx, source, target), syscall.EIO, source)
-				east.requireContent(target, []byte("old"))
-			}
+		for _, name := range names {
+			require.NoError(t, east.Link(ctx, name, name+".link"))
+			require.NoError(t, east.Rename(ctx, name, remote+"/"+name))
+			east.requireContent(remote+"/"+name, []byte("committed"))
 		}
-		require.NoError(t, east.Rename(ctx, "log", "log.1"))
-		require.NoError(t, east.Rename(ctx, "log.1", remote+"/log.2"))
-		require.NoError(t, east.Rename(ctx, "closed", "file"))
-		east.save("overwritten", []byte("rewritten"))
+		cluster.Heal("all")
+		require.ErrorIs(t, west.Close(ctx), syscall.EIO)
+	})
+}
 
+func TestLateMarkSparesAFileThatWasRewrittenSince(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		east.save("file", []byte("old"))
+		var unsaved []*client.File
+		for _, name := range []string{"rewritten", "temporary"} {
+			east.save(name, []byte("first")) // This truncation precedes the loss.
+			east.save(name, []byte("second"))
+			unsaved = append(unsaved, west.open(name, os.O_WRONLY))
+		}
+		for _, file := range unsaved {
+			writeAll(t, file, []byte("lost"))
+		}
+		cluster.Partition(west.host.Name)
+		east.save("rewritten", []byte("complete"))
+		time.Sleep(2 * volume.SessionTerm)
 		cluster.Heal("all")
 		for _, file := range unsaved {
 			require.ErrorIs(t, file.Close(), syscall.EIO)
+			waitUntil(t, "the loss is marked", func() bool { return west.Inodes().IsSettled(file.Handle().Inode()) })
 		}
-		waitUntil(t, "the writer has withdrawn from a file that lost nothing", func() bool { return east.Rename(ctx, "idle", "file") == nil })
-		waitUntil(t, "the late mark is committed", func() bool { return west.Inodes().IsSettled(unsaved[0].Handle().Inode()) })
-		require.NoError(t, east.Rename(ctx, "overwritten", "file"))
+		east.requireNoNewName()
+		require.NoError(t, east.Rename(ctx, "rewritten", "file"))
+		east.requireContent("file", []byte("complete"))
 	})
 }
 
-func TestReplacementWaitsForAWriterWhoseLeaseHasExpired(t *testing.T) {
+func TestSuccessorMarksOnlyTheFilesThatWereNotRewritten(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		west, east := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+		dead, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
 		east.save("file", []byte("old"))
-		temporary := west.open("temporary", os.O_WRONLY|os.O_CREATE)
-		writeAll(t, temporary, []byte("new"))
-		cluster.Partition(west.host.Name)
-		time.AfterFunc(2*volume.LeaseTerm, func() { cluster.Heal("all") })
-		require.NoError(t, east.Rename(t.Context(), "temporary", "file"))
-		east.requireContent("file", []byte("new"))
-		require.NoError(t, temporary.Close())
+		states := map[client.Inode]client.InheritedState{}
+		for _, file := range []*client.File{dead.open("rewritten", os.O_WRONLY|os.O_CREATE), dead.open("temporary", os.O_WRONLY|os.O_CREATE)} {
+			writeAll(t, file, []byte("lost"))
+			states[file.Handle().Inode()] = client.InheritedState{IsUnsettled: true, WriteToken: file.Handle().GetWriteOrigin().Token}
+		}
+		dead.host.Disconnect()
+		east.save("rewritten", []byte("complete"))
+
+		successor := connectClient(t, cluster, "west")
+		for inode, state := range states {
+			successor.Inodes().InheritFile(inode, state)
+			require.NoError(t, successor.Inodes().CommitLostWritesMark(ctx, inode))
+		}
+		east.requireNoNewName()
+		require.NoError(t, successor.Rename(ctx, "rewritten", "file"))
+		require.ErrorIs(t, dead.Close(ctx), syscall.EIO)
 	})
 }
 
-func TestUploadOfACutOffWriterTakesNoAbsentName(t *testing.T) {
+func TestCloseCommitsEveryWriteThatItHasAccepted(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
-		remote := makeDirectoryInOtherShard(t, east)
-		resumed, patched := west.open("resumed", os.O_WRONLY|os.O_CREATE), west.open("patched", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
-		writeAll(t, resumed, []byte("saved"))
-		time.Sleep(volume.SessionTerm)
-		for _, file := range []*client.File{west.open("new", os.O_WRONLY|os.O_CREATE), resumed, patched} {
-			writeAll(t, file, []byte("unsaved"))
-		}
-		require.NoError(t, patched.Handle().WriteAt(ctx, []byte("header"), 0))
-		cluster.Partition(west.host.Name)
-
-		for _, source := range []string{"new", "resumed", "patched"} {
-			for _, target := range []string{"absent", remote + "/absent"} {
-				require.ErrorIs(t, east.Rename(ctx, source, target), syscall.EIO, source)
-				require.ErrorIs(t, east.Link(ctx, source, target), syscall.EIO, source)
+		europe, east := connectClient(t, cluster, "europe"), connectClient(t, cluster, "east")
+		log, acceptedSize := europe.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND), make(chan int)
+		go func() {
+			size := 0
+			for ; log.Handle().Append(t.Context(), []byte("x")) == nil; size++ {
+				time.Sleep(time.Millisecond)
 			}
-		}
-		require.NoError(t, east.Remove(ctx, "new"))
-		east.save("complete", []byte("complete"))
-		require.NoError(t, east.Rename(ctx, "complete", "resumed"))
-		cluster.Heal("all")
-		require.ErrorIs(t, west.Close(ctx), syscall.EIO)
+			acceptedSize <- size
+		}()
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, europe.Close(t.Context()))
+		east.requireContent("log", slices.Repeat([]byte("x"), <-acceptedSize))
 	})
 }
 
@@ -381,15 +388,16 @@ func TestSyncedFileOfACutOffWriterGainsAnyName(t *testing.T) {
 		writeAll(t, resumed, []byte("unsaved"))
 		cluster.Partition(west.host.Name)
 
-		east.requireNoNewName()
 		for _, name := range []string{"committed", "synced", "synchronous"} {
 			require.NoError(t, east.Link(ctx, name, name+".link"), name)
 			require.NoError(t, east.Rename(ctx, name, "file"), name)
 			east.requireContent("file", data)
 		}
+		time.Sleep(2 * volume.SessionTerm)
 		cluster.Heal("all")
 		require.ErrorIs(t, resumed.Close(), syscall.EIO)
 		waitUntil(t, "the loss is marked", func() bool { return west.Inodes().IsSettled(resumed.Handle().Inode()) })
+		require.ErrorIs(t, east.Rename(ctx, "temporary", "file"), syscall.EIO)
 	})
 }
 
@@ -413,10 +421,11 @@ func TestLoopOfSyncsStarvesNoWrite(t *testing.T) {
 	})
 }
 
-func TestRenameToAnAbsentNameRecallsTheWriter(t *testing.T) {
+func TestReplacingRenameRecallsTheWriter(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
-		for _, target := range []string{"absent", makeDirectoryInOtherShard(t, east) + "/absent"} {
+		for _, target := range []string{"file", makeDirectoryInOtherShard(t, east) + "/file"} {
+			east.save(target, []byte("old"))
 			writeAll(t, west.open("temporary", os.O_WRONLY|os.O_CREATE), []byte("unsaved"))
 			start := time.Now()
 			require.NoError(t, east.Rename(t.Context(), "temporary", target))

@@ -145,11 +145,11 @@ func TestAppendBehindAnUnansweredUploadSurvivesAFailover(t *testing.T) {
 	})
 }
 
-func TestPinUsesNoLeaseThatExpiredDuringItsRegistration(t *testing.T) {
+func TestPinUsesNoLeaseThatExpiredDuringTheCommitOfItsFence(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		holder, competitor := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
 		holder.save("file", nil)
-		// A hold takes the lease without a registration, and the open file keeps it.
+		// A hold takes the lease without a fence, and the open file keeps it.
 		opened := holder.open("file", os.O_RDWR)
 		hold, err := holder.Inodes().HoldWriteLease(t.Context(), opened.Handle().Inode())
 		require.NoError(t, err)

@@ -79,20 +79,12 @@ func TestCloseWaitsForChunksBesideItsCommit(t *testing.T) {
 	})
 }
 
-// pinRegistration keeps c registered as a writer of file, so that a write does not wait for a running Sync.
-func (c *testClient) pinRegistration(file *client.File) (release func()) {
-	pin, err := c.Inodes().PinWriteLease(c.t.Context(), file.Handle().Inode(), func() {})
-	require.NoError(c.t, err)
-	return pin.Release
-}
-
 func TestRolledBackCommitsAreRepeated(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		gate := newUploadGate()
 		west, europe := connectClient(t, cluster, "west", gate.install), connectClient(t, cluster, "europe")
 		data := generateData("file", 200_000)
 		file := west.open("file", os.O_RDWR|os.O_CREATE|os.O_TRUNC)
-		defer west.pinRegistration(file)()
 		var syncs sync.WaitGroup
 		startSync := func() {
 			syncs.Go(func() { assert.NoError(t, file.Sync()) })
@@ -126,7 +118,6 @@ func TestWriteChainedToRolledBackCommitIsRepeated(t *testing.T) {
 		west, europe := connectClient(t, cluster, "west", gate.install), connectClient(t, cluster, "europe")
 		pieces := append([][]byte{generateData("file", 200_000)}, slices.Collect(slices.Chunk(generateData("tail", 300), 1))...)
 		file := west.open("file", os.O_RDWR|os.O_CREATE)
-		defer west.pinRegistration(file)()
 		var syncs sync.WaitGroup
 		// A commit is always unanswered, so each is chained, and some apply after the rollback.
 		for _, piece := range pieces {

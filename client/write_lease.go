@@ -3,35 +3,37 @@ package client
 import (
 	"context"
 
-	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 // LeasePin keeps the exclusive write lease of a file for changes that the client cannot see, such as stores through a mapping.
-type LeasePin struct{ pin *writeback.Pin }
+type LeasePin struct {
+	pin     *writelease.Pin
+	release func()
+}
 
 // PinWriteLease takes the exclusive write lease of inode and keeps it until [LeasePin.Release]. Reads then see all
 // earlier changes of other clients, whose later changes wait. onRecall runs at most once, on its own goroutine, when
 // another client needs the lease or it has expired. It must write the changes with [Handle.WritePinned] and release the pin.
 // Meanwhile only new pins and holds wait for the recall, for up to 2 s. A pin that is taken during a recall is recalled at once.
 func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRecall func()) (*LeasePin, error) {
-	return inodes.pinLease(ctx, inode, false, onRecall)
-}
-
-// PinForAppends is PinWriteLease for consecutive appends. The pin must not be passed to [Handle.WritePinned].
-func (inodes *InodeClient) PinForAppends(ctx context.Context, inode Inode) (*LeasePin, error) {
-	return inodes.pinLease(ctx, inode, true, func() {})
-}
-
-func (inodes *InodeClient) pinLease(ctx context.Context, inode Inode, isAppend bool, onRecall func()) (*LeasePin, error) {
-	pin, err := inodes.writes.PinLease(ctx, volume.InodeID(inode), isAppend, onRecall)
+	pin, release, err := inodes.writes.PinLease(ctx, volume.InodeID(inode), onRecall)
 	if err != nil {
 		return nil, convertError(err)
 	}
 	inodes.discardUnleasedState()
-	return &LeasePin{pin}, nil
+	return &LeasePin{pin, release}, nil
+}
+
+// PinForAppends is PinWriteLease for consecutive appends. The pin must not be passed to [Handle.WritePinned].
+func (inodes *InodeClient) PinForAppends(ctx context.Context, inode Inode) (*LeasePin, error) {
+	hold, err := inodes.HoldWriteLease(ctx, inode)
+	if err != nil {
+		return nil, err
+	}
+	return &LeasePin{hold.pin, hold.Release}, nil
 }
 
 // LeaseHold keeps the exclusive write lease of a file through a recall, like a [LeasePin] under which nothing changes.
@@ -63,7 +65,7 @@ func (pin *LeasePin) Inode() Inode { return Inode(pin.pin.Lease().Inode()) }
 func (pin *LeasePin) IsValid() bool { return pin.pin.Lease().IsValid() }
 
 // Release ends the pin. Later calls do nothing.
-func (pin *LeasePin) Release() { pin.pin.Release() }
+func (pin *LeasePin) Release() { pin.release() }
 
 // WritePinned is WriteAt for data that was produced while pin was held, which it must still be. The write is lost
 // if the pin's session has ended, or if its lease has expired and another client has changed the file since.

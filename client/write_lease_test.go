@@ -143,7 +143,7 @@ func TestCreateUndoesNoLaterCall(t *testing.T) {
 	})
 }
 
-func TestOverwriteCostsTwoCommitsAndAtMostOneGrant(t *testing.T) {
+func TestOverwriteCostsOneCommitAndAtMostOneGrant(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
 		require.NoError(t, west.Mkdir(ctx, "west", 0o755))
@@ -159,9 +159,9 @@ func TestOverwriteCostsTwoCommitsAndAtMostOneGrant(t *testing.T) {
 				handle.Release()
 			})
 		}
-		require.Equal(t, 2, countOverwriteTrips(west, "west/file"))
-		require.Equal(t, 2, countOverwriteTrips(east, "file"))
-		for _, expected := range []int{3, 2} {
+		require.Equal(t, 1, countOverwriteTrips(west, "west/file"))
+		require.Equal(t, 1, countOverwriteTrips(east, "file"))
+		for _, expected := range []int{2, 1} {
 			require.Equal(t, expected, countOverwriteTrips(east, "west/file"))
 			require.Equal(t, expected, countOverwriteTrips(west, "file"))
 		}

@@ -32,6 +32,8 @@ const (
 	RolledBack
 	// Rejected had no effect. Its error may only repeat that of an earlier commit.
 	Rejected
+	// RecallingPins was rejected by a fence, and waits for the recall that may remove it.
+	RecallingPins
 	// Retrying was rolled back or rejected, and is about to become Sealed again.
 	Retrying
 	// Failed will finish with its error.
@@ -78,8 +80,8 @@ type attempt struct {
 	// isStoredBeforeRecovery is set if they all succeeded within volume.RollbackFreeTime, so that recovery can only confirm them.
 	isStoredBeforeRecovery bool
 	// isRevocable is set if the chunks of the commit, or of an earlier one, could cause a rollback at the submission.
-	isRevocable                     bool
-	hasFailedUpload, hasSweptChunks bool
+	isRevocable                               bool
+	hasFailedUpload, hasSweptChunks, isFenced bool
 	// isAnswerLate lets the confirmation precede the answer, and isConfirmed is set once it has.
 	isAnswerLate, isConfirmed bool
 }
@@ -151,6 +153,12 @@ func (commit *Commit) MarkAnswerLate() { commit.attempt.isAnswerLate = true }
 
 // MarkChunksSwept precedes an Answer that refuses the commit's chunks. The commit is then repeated, so all its data must be in memory.
 func (commit *Commit) MarkChunksSwept() { commit.attempt.hasSweptChunks = true }
+
+// MarkFenced precedes an Answer that another client's pin may have caused. The commit is then repeated after a RecallPins action.
+func (commit *Commit) MarkFenced() { commit.attempt.isFenced = true }
+
+// EndPinRecall reports the end of a RecallPins action.
+func (commit *Commit) EndPinRecall() { commit.endRequest(RecallingPins, RolledBack, nil) }
 
 // EndRecovery reports the outcome of an AwaitRecovery action.
 func (commit *Commit) EndRecovery(err error) { commit.endRequest(Recovering, Recovered, err) }

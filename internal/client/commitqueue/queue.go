@@ -39,6 +39,8 @@ const (
 	ConfirmIrrevocably
 	// Repeat abandons the uploads of the commit and stores all its data again, as new chunks.
 	Repeat
+	// RecallPins makes other clients end their pins of the file. See EndPinRecall.
+	RecallPins
 	// Finish reports that the commit has left the queue.
 	Finish
 )
@@ -135,6 +137,9 @@ func (queue *Queue[T]) decideFirst() Action[T] {
 	case Durable:
 		return queue.finishFirst(nil)
 	case RolledBack, Rejected, Failed:
+		if first.state == Rejected && first.attempt.isFenced {
+			return startAction(RecallPins, RecallingPins)
+		}
 		return queue.handleVoidFirst()
 	default:
 	}

@@ -3,13 +3,13 @@
 //
 // A loss often has a cause that also prevents the mark, such as the end of the session. The mark then
 // stays pending and is retried. A client waits for it before any other change, rename or link of the file.
-// A deregistration from the file's writers is retried likewise, and never precedes a pending mark.
 package lostwrites
 
 import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,25 +25,12 @@ const retryInterval = 100 * time.Millisecond
 // maxAttemptCount bounds the attempts in flight.
 const maxAttemptCount = 1024
 
-// Update is a set of changes of one inode, which commit together.
-type Update uint8
+// UnknownToken stands for the token of changes whose write lease is unknown. No truncation precedes it.
+const UnknownToken uint64 = math.MaxUint64
 
-const (
-	// Mark marks the file.
-	Mark Update = 1 << iota
-	// MarkIfRegistered marks the file if the client is still among its writers.
-	MarkIfRegistered
-	// Deregister then removes the client from them.
-	Deregister
-
-	// AnyMark and AnyUpdate select what a caller waits for.
-	AnyMark   = Mark | MarkIfRegistered
-	AnyUpdate = AnyMark | Deregister
-)
-
-// Marker holds the pending updates of one client.
+// Marker holds the pending marks of one client.
 type Marker struct {
-	commitMark func(volume.InodeID, Update) error
+	commitMark func(inode volume.InodeID, token uint64) error
 	closed     chan struct{}
 	// attemptSlots has an element for each running attempt.
 	attemptSlots chan struct{}
@@ -58,10 +45,11 @@ type Marker struct {
 }
 
 type mark struct {
-	update Update
+	// token is the highest of the write leases of the lost changes.
+	token uint64
 	// attempt is the running attempt, or else the next one.
 	attempt *attempt
-	// isRenewed is set by an update that the running attempt may not cover.
+	// isRenewed is set by a loss that the running attempt may not cover.
 	isRenewed   bool
 	retrySignal chan struct{}
 }
@@ -74,7 +62,7 @@ type attempt struct {
 func newAttempt() *attempt { return &attempt{done: make(chan struct{})} }
 
 // NewMarker returns a marker that calls commitMark, on goroutines of its own, until that succeeds.
-func NewMarker(commitMark func(volume.InodeID, Update) error) *Marker {
+func NewMarker(commitMark func(inode volume.InodeID, token uint64) error) *Marker {
 	return &Marker{
 		commitMark: commitMark, closed: make(chan struct{}), attemptSlots: make(chan struct{}, maxAttemptCount), pending: make(map[volume.InodeID]*mark),
 	}
@@ -89,24 +77,22 @@ func (marker *Marker) Close() {
 	marker.goroutines.Wait()
 }
 
-// GetLastLossTime returns the time of the last Add of a mark, or the zero time.
+// GetLastLossTime returns the time of the last Add, or the zero time.
 func (marker *Marker) GetLastLossTime() time.Time {
 	marker.mu.Lock()
 	defer marker.mu.Unlock()
 	return marker.lastLossTime
 }
 
-// Add starts to commit update. It does not block.
-func (marker *Marker) Add(inode volume.InodeID, update Update) {
+// Add starts to commit the mark of changes whose write lease had token. It does not block.
+func (marker *Marker) Add(inode volume.InodeID, token uint64) {
 	marker.mu.Lock()
 	defer marker.mu.Unlock()
-	if update&AnyMark != 0 {
-		marker.lastLossTime = time.Now()
-	}
+	marker.lastLossTime = time.Now()
 	if existing := marker.pending[inode]; existing != nil {
-		existing.update, existing.isRenewed = existing.update|update, true
+		existing.token, existing.isRenewed = max(existing.token, token), true
 	} else if !marker.isClosed {
-		added := &mark{update: update, attempt: newAttempt(), retrySignal: make(chan struct{}, 1)}
+		added := &mark{token: token, attempt: newAttempt(), retrySignal: make(chan struct{}, 1)}
 		marker.pending[inode] = added
 		marker.pendingCount.Add(1)
 		marker.goroutines.Go(func() { marker.runAttempts(inode, added) })
@@ -114,7 +100,7 @@ func (marker *Marker) Add(inode volume.InodeID, update Update) {
 }
 
 func (marker *Marker) runAttempts(inode volume.InodeID, pending *mark) {
-	for !marker.endAttempt(inode, pending, marker.runAttempt(inode)) {
+	for !marker.endAttempt(inode, pending, marker.runAttempt(inode, pending)) {
 		select {
 		case <-marker.closed:
 			return
@@ -124,19 +110,21 @@ func (marker *Marker) runAttempts(inode volume.InodeID, pending *mark) {
 	}
 }
 
-func (marker *Marker) runAttempt(inode volume.InodeID) error {
+func (marker *Marker) runAttempt(inode volume.InodeID, pending *mark) error {
 	marker.attemptSlots <- struct{}{}
 	defer func() { <-marker.attemptSlots }()
-	return marker.commitMark(inode, marker.GetPending(inode))
+	marker.mu.Lock()
+	token := pending.token
+	pending.isRenewed = false
+	marker.mu.Unlock()
+	return marker.commitMark(inode, token)
 }
 
 // endAttempt reports whether the mark is complete.
 func (marker *Marker) endAttempt(inode volume.InodeID, pending *mark, err error) bool {
 	marker.mu.Lock()
 	defer marker.mu.Unlock()
-	isRenewed := pending.isRenewed
-	pending.isRenewed = false
-	if err == nil && isRenewed {
+	if err == nil && pending.isRenewed {
 		return false
 	}
 	pending.attempt.err = err
@@ -150,24 +138,21 @@ func (marker *Marker) endAttempt(inode volume.InodeID, pending *mark, err error)
 	return true
 }
 
-// GetPending returns the updates of inode that are not durable yet.
-func (marker *Marker) GetPending(inode volume.InodeID) Update {
+// IsPending reports whether inode has a mark that is not durable yet.
+func (marker *Marker) IsPending(inode volume.InodeID) bool {
 	marker.mu.Lock()
 	defer marker.mu.Unlock()
-	if pending := marker.pending[inode]; pending != nil {
-		return pending.update
-	}
-	return 0
+	return marker.pending[inode] != nil
 }
 
-// Commit returns nil once inode has no pending update of those in selected. It waits for one attempt, and returns its failure.
-func (marker *Marker) Commit(ctx context.Context, inode volume.InodeID, selected Update) error {
+// Commit returns nil once inode has no pending mark. It waits for one attempt, and returns its failure.
+func (marker *Marker) Commit(ctx context.Context, inode volume.InodeID) error {
 	if marker.pendingCount.Load() == 0 {
 		return nil
 	}
 	marker.mu.Lock()
 	pending := marker.pending[inode]
-	if pending == nil || pending.update&selected == 0 {
+	if pending == nil {
 		marker.mu.Unlock()
 		return nil
 	}
@@ -184,13 +169,13 @@ func (marker *Marker) Commit(ctx context.Context, inode volume.InodeID, selected
 	}
 }
 
-// CommitAll is Commit for all inodes. It returns the first failure of a mark. That of a deregistration loses nothing.
+// CommitAll is Commit for all inodes. It returns the first failure.
 func (marker *Marker) CommitAll(ctx context.Context) error {
 	marker.mu.Lock()
 	inodes := slices.Collect(maps.Keys(marker.pending))
 	marker.mu.Unlock()
 	for _, inode := range inodes {
-		if err := marker.Commit(ctx, inode, AnyUpdate); err != nil && marker.GetPending(inode)&AnyMark != 0 {
+		if err := marker.Commit(ctx, inode); err != nil {
 			return err
 		}
 	}

@@ -17,38 +17,39 @@ func TestMarkIsRetriedWithoutCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		errNoSession := errors.New("no session")
 		var hasSession atomic.Bool
-		marker := lostwrites.NewMarker(func(volume.InodeID, lostwrites.Update) error {
+		marker := lostwrites.NewMarker(func(volume.InodeID, uint64) error {
 			if !hasSession.Load() {
 				return errNoSession
 			}
 			return nil
 		})
 		defer marker.Close()
-		marker.Add(10, lostwrites.Mark)
-		require.ErrorIs(t, marker.Commit(t.Context(), 10, lostwrites.AnyMark), errNoSession)
+		marker.Add(10, 5)
+		require.ErrorIs(t, marker.Commit(t.Context(), 10), errNoSession)
 		require.ErrorIs(t, marker.CommitAll(t.Context()), errNoSession)
-		require.NoError(t, marker.Commit(t.Context(), 11, lostwrites.AnyMark))
-		require.NotZero(t, marker.GetPending(10))
+		require.NoError(t, marker.Commit(t.Context(), 11))
+		require.True(t, marker.IsPending(10))
 
 		hasSession.Store(true)
 		time.Sleep(time.Second)
-		require.Zero(t, marker.GetPending(10))
+		require.False(t, marker.IsPending(10))
 	})
 }
 
 func TestLossDuringAttemptNeedsAnotherAttempt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var attemptCount atomic.Int64
-		marker := lostwrites.NewMarker(func(volume.InodeID, lostwrites.Update) error {
-			attemptCount.Add(1)
+		var tokens []uint64
+		marker := lostwrites.NewMarker(func(_ volume.InodeID, token uint64) error {
+			tokens = append(tokens, token)
 			time.Sleep(time.Second)
 			return nil
 		})
 		defer marker.Close()
-		marker.Add(10, lostwrites.Mark)
+		marker.Add(10, 5)
 		synctest.Wait()
-		marker.Add(10, lostwrites.Mark)
-		require.NoError(t, marker.Commit(t.Context(), 10, lostwrites.AnyMark))
-		require.EqualValues(t, 2, attemptCount.Load())
+		marker.Add(10, 9)
+		marker.Add(10, 7)
+		require.NoError(t, marker.Commit(t.Context(), 10))
+		require.Equal(t, []uint64{5, 9}, tokens)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/client/commitqueue"
-	"github.com/kivane/kivo/internal/client/lostwrites"
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/client/writelease"
@@ -20,9 +19,7 @@ type commit struct {
 	session *router.Session
 	batch   writebuffer.Batch
 	create  *metapb.Create
-	// writer is set if the commit registers or deregisters the client. Unless it has a create, it then has no changes and no lease.
-	writer *metapb.WriterUpdate
-	lease  *writelease.Lease
+	lease   *writelease.Lease
 	// isOverwriting is set if a change needs an exclusive lease.
 	isOverwriting bool
 	// startTime is the time of the first change.
@@ -41,6 +38,8 @@ type commit struct {
 	isAtomic bool
 	// appliedIndex is the log index at which the Write last applied, or 0.
 	appliedIndex uint64
+	// fencedCount counts the submissions that the shard has refused for an expired lease.
+	fencedCount int
 	// abandonedSequence is the last submission with a chunk whose stores are unavailable, to recovery too.
 	abandonedSequence uint64
 
@@ -52,19 +51,6 @@ func (file *File) newCommit(session *router.Session) *commit {
 	file.table.acquireFile(file.id)
 	return &commit{session: session, startTime: time.Now(), done: make(chan struct{})}
 }
-
-func newFailedCommit(err error) *commit {
-	failed := &commit{done: make(chan struct{}), err: err}
-	close(failed.done)
-	return failed
-}
-
-func (owner *commit) hasSucceeded() bool {
-	return owner.State() == commitqueue.Finished && owner.err == nil
-}
-
-// hasChanges reports whether the commit changes anything that a read returns.
-func (owner *commit) hasChanges() bool { return owner.writer == nil || owner.create != nil }
 
 // isAppendOnly reports whether the commit would also be valid under an append lease.
 func (owner *commit) isAppendOnly() bool { return owner.batch.HasAppends() && !owner.isOverwriting }
@@ -110,9 +96,14 @@ func (file *File) advanceLocked() {
 			file.confirmLocked(action)
 		case commitqueue.Repeat:
 			file.repeatLocked(action.Commit)
+		case commitqueue.RecallPins:
+			file.recallPinsLocked(action.Commit)
 		case commitqueue.Finish:
-			if action.Err != nil && action.Commit.IsBuffered && file.loss.Load() == knownLoss {
-				file.recordLossLocked(action.Err)
+			if action.Err != nil && action.Commit.IsBuffered {
+				if file.loss.Load() == knownLoss {
+					file.recordLossLocked(action.Err)
+				}
+				file.markLoss(action.Commit.lease)
 			}
 			file.finishLocked(action.Commit, action.Err)
 		}
@@ -127,17 +118,9 @@ func (file *File) abortSessionLocked(session *router.Session) {
 	}
 }
 
-func (file *File) abortEndedSessionLocked() {
-	if first := file.getFirstLocked(); first != nil && first.session.Err() != nil {
-		file.abortSessionLocked(first.session)
-	}
-}
-
 // repeatLocked prepares a commit that may have been rolled back for another submission.
 func (file *File) repeatLocked(repeated *commit) {
-	if repeated.hasChanges() {
-		file.table.metrics.repeats.Inc()
-	}
+	file.table.metrics.repeats.Inc()
 	file.committedIndex = max(file.committedIndex, repeated.appliedIndex)
 	repeated.cancelUploads()
 	packs := repeated.packs
@@ -151,9 +134,6 @@ func (file *File) repeatLocked(repeated *commit) {
 func (file *File) finishLocked(finished *commit, err error) {
 	file.committedIndex = max(file.committedIndex, finished.appliedIndex)
 	file.table.space.recordOutcome(err)
-	if err != nil && finished.writer.GetDeregisters() && file.registration == nil {
-		file.table.config.Marks.Add(file.id, lostwrites.Deregister)
-	}
 	file.endUnsealedLocked(finished)
 	finished.cancelUploads()
 	finished.setLease(nil)

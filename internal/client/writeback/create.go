@@ -23,7 +23,7 @@ func (table *Table) Create(ctx context.Context, create *metapb.Create, createTim
 	if err != nil {
 		return nil, err
 	}
-	descriptor, err := table.Open(inode, isWritable(openFlags), func(bool) error {
+	return table.Open(inode, openFlags&syscall.O_ACCMODE != syscall.O_RDONLY, func(bool) error {
 		// The lease on the name passes to the new file, so that its first write needs no request.
 		lease, err := table.config.Leases.AcquireForCreate(ctx, inode, getNameKey(create))
 		if err != nil {
@@ -31,45 +31,20 @@ func (table *Table) Create(ctx context.Context, create *metapb.Create, createTim
 		}
 		defer lease.Release()
 		file := table.findFile(inode)
-		defer file.beginOverwrite()()
 		if err := table.reserve(ctx, file, table.commitOverhead); err != nil {
 			return err
 		}
-		err = table.config.RunUninterrupted(ctx, file.submitCreate(session, lease, create, createTime, openFlags).wait)
-		if err != nil {
-			file.abandonCreate(err)
-		}
-		file.deregisterIfRecalled(lease)
-		return err
+		return table.config.RunUninterrupted(ctx, file.submitCreate(session, lease, create, createTime).wait)
 	})
-	if err == nil {
-		descriptor.isCreator = true
-	}
-	return descriptor, err
 }
 
-func isWritable(openFlags int) bool { return openFlags&syscall.O_ACCMODE != syscall.O_RDONLY }
-
-func (file *File) submitCreate(session *router.Session, lease *writelease.Lease, create *metapb.Create, createTime time.Time, openFlags int) *commit {
+func (file *File) submitCreate(session *router.Session, lease *writelease.Lease, create *metapb.Create, createTime time.Time) *commit {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	first, timestamp := file.addCommitLocked(session), writebuffer.EncodeTime(createTime)
 	first.create, first.isAtomic = create, true
 	first.batch.SetAttributes(&metapb.AttributeChange{AccessTime: timestamp, ModifyTime: timestamp, ChangeTime: timestamp})
 	first.setLease(lease)
-	if isWritable(openFlags) {
-		file.setRegistrationLocked(lease, first, openFlags&syscall.O_APPEND != 0)
-	}
 	file.chargeLocked(first, file.table.commitOverhead)
 	return file.startSyncLocked()
-}
-
-// abandonCreate ends the registration of a create that has failed with err.
-func (file *File) abandonCreate(err error) {
-	file.mu.Lock()
-	defer file.mu.Unlock()
-	if _, isRefused := err.(syscall.Errno); isRefused { //nolint:errorlint // Only the shard's own errno proves that no file exists.
-		file.dropRegistrationLocked()
-	}
-	file.deregisterLocked()
 }

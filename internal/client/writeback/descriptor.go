@@ -6,7 +6,6 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/kivane/kivo/internal/client/lostwrites"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -17,15 +16,13 @@ type Descriptor struct {
 	knownLoss *loss
 	// unsyncedLoss is a loss from before the open that no Sync had reported then. It fails the first one.
 	unsyncedLoss atomic.Pointer[loss]
-	// initialChangeCount is the result of getChangeCount at the open.
-	initialChangeCount uint64
 	// knownAttributeChangeCount is the file's attributeChangeCount at the open.
 	knownAttributeChangeCount uint64
 	// reportedLoss is the last transient loss that has refused a change.
 	reportedLoss atomic.Pointer[loss]
 	// changeCount counts the descriptor's own buffered changes. savedCount is a result of getChangeCount whose changes are durable.
 	changeCount, savedCount atomic.Uint64
-	isWriter, isCreator     bool
+	isWriter                bool
 }
 
 // Open registers a descriptor of inode and then calls validate, so that no collection
@@ -33,8 +30,7 @@ type Descriptor struct {
 func (table *Table) Open(inode volume.InodeID, isWriter bool, validate func(isOpen bool) error) (*Descriptor, error) {
 	file := table.acquireFile(inode)
 	descriptor := &Descriptor{file: file, knownLoss: file.loss.Load(), knownAttributeChangeCount: file.attributeChangeCount.Load(), isWriter: isWriter}
-	descriptor.initialChangeCount = descriptor.getChangeCount()
-	descriptor.savedCount.Store(descriptor.initialChangeCount)
+	descriptor.savedCount.Store(descriptor.getChangeCount())
 	descriptor.unsyncedLoss.Store(table.getUnsyncedLoss(inode))
 	file.mu.Lock()
 	isOpen := file.openCount > 0
@@ -54,7 +50,6 @@ func (descriptor *Descriptor) addOpenCount(delta int) {
 	file.openCount += delta
 	if descriptor.isWriter {
 		if file.writerCount += delta; file.writerCount == 0 {
-			file.deregisterLocked()
 			file.table.config.Leases.Return(file.id)
 		}
 	}
@@ -73,7 +68,7 @@ func (descriptor *Descriptor) Truncate(ctx context.Context, size uint64) error {
 
 // Sync makes the changes of the file durable. Like fsync on Linux, it also reports a loss from before the open that no Sync has reported.
 func (descriptor *Descriptor) Sync(ctx context.Context) error {
-	err := descriptor.file.syncAndDeregister(ctx, descriptor.save)
+	err := descriptor.save(ctx)
 	if lost := descriptor.getLoss(); lost != nil && errors.Is(err, lost.err) {
 		descriptor.file.table.forgetLoss(descriptor.ID(), lost)
 	}
@@ -90,7 +85,7 @@ func (descriptor *Descriptor) save(ctx context.Context) error {
 		descriptor.savedCount.Store(changeCount)
 	}
 	// The caller may ignore a loss, and have another client rename the file.
-	return cmp.Or(err, descriptor.file.table.config.Marks.Commit(ctx, descriptor.ID(), lostwrites.AnyMark))
+	return cmp.Or(err, descriptor.file.table.marks.Commit(ctx, descriptor.ID()))
 }
 
 // Flush is Sync for a descriptor that may have changed the file. It reports no loss
@@ -100,15 +95,7 @@ func (descriptor *Descriptor) Flush(ctx context.Context) error {
 		return nil
 	}
 	isSaved := descriptor.getChangeCount() == descriptor.savedCount.Load()
-	// A registration that outlived the close and the client would keep a saved file from being renamed.
-	hasRegistered := descriptor.isCreator || descriptor.getChangeCount() != descriptor.initialChangeCount
-	if hasRegistered {
-		descriptor.file.deregister()
-	}
 	err := descriptor.save(ctx)
-	if hasRegistered {
-		descriptor.file.waitForDeregistration(ctx)
-	}
 	if !isSaved || ctx.Err() != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/client/commitqueue"
-	"github.com/kivane/kivo/internal/client/lostwrites"
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/client/writelease"
@@ -19,13 +18,11 @@ import (
 const (
 	// dataDelay bounds how long changes stay unsealed.
 	dataDelay = time.Second
-	// maxLeaseAttemptCount bounds the leases that one change acquires.
-	maxLeaseAttemptCount = maxRecalledLeaseCount + 1
-	// maxRecalledLeaseCount bounds the recalled leases that one truncation acquires. The last may still expire.
-	maxRecalledLeaseCount = 3
 	// maxCommitAttemptCount bounds the commits of one atomic change, each of which outlasts a lease.
 	maxCommitAttemptCount = 8
 )
+
+var errStopped = errors.New("the client is closing, and accepts no further change")
 
 // File holds the unfinished changes of one inode, of any type.
 type File struct {
@@ -47,13 +44,8 @@ type File struct {
 	committedIndex uint64
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int
-	// registration is nil unless the client is, or is about to be, among the inode's writers.
-	registration *registration
-	// overwriteCount counts the calls in progress that buffer another change than an append.
-	overwriteCount int
-	// pinCount counts the Pins. isDeregistrationDeferred is set if the registration must end with them.
-	pinCount                 int
-	isDeregistrationDeferred bool
+	// origin is that of the latest lease with a buffered change or a pin.
+	origin Origin
 }
 
 // change describes one call that modifies a File.
@@ -76,14 +68,13 @@ type change struct {
 	pinned *writelease.Lease
 }
 
-func (requested *change) isAppend() bool { return requested.mode == writelease.ModeAppend }
-
 // fits reports whether the change, which is made under lease, may join unsealed.
 func (requested *change) fits(unsealed *commit, lease *writelease.Lease) bool {
 	// The refusal of an atomic change must lose no buffered one.
 	isSeparate := requested.isAtomic && unsealed.IsBuffered
-	return !isSeparate && lease == unsealed.lease &&
-		(requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
+	// While the renewals of a connected client are late, each call takes a new lease. Their changes still share a commit.
+	isCovered := lease == unsealed.lease || requested.pinned == nil && unsealed.lease.IsConfirmedBy(lease)
+	return !isSeparate && isCovered && (requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
 }
 
 // applyChange is addChange, but also waits for the commit of an atomic change.
@@ -105,53 +96,25 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 func (table *Table) addChange(ctx context.Context, inode volume.InodeID, requested change) (*commit, error) {
 	file := table.acquireFile(inode)
 	defer table.releaseFile(file)
-	if !requested.isAtomic && !requested.isAppend() {
-		defer file.beginOverwrite()()
-	}
 	// A truncation clears the mark of a loss, and so must not overtake it.
-	if err := table.config.Marks.Commit(ctx, inode, lostwrites.AnyMark); err != nil {
+	if err := table.marks.Commit(ctx, inode); err != nil {
 		return nil, err
 	}
-	for attempt := 1; ; attempt++ {
-		changed, err := file.tryLeasedChange(ctx, requested, attempt)
-		if !errors.Is(err, errUnregistered) {
-			return changed, err
-		}
-	}
-}
-
-// tryLeasedChange is tryChange with the lease, the registration and the budget that requested needs.
-func (file *File) tryLeasedChange(ctx context.Context, requested change, attempt int) (changed *commit, err error) {
 	lease := requested.pinned
 	if lease == nil {
-		if lease, err = file.table.config.Leases.Acquire(ctx, file.id, requested.mode); err != nil {
+		acquired, err := table.config.Leases.Acquire(ctx, inode, requested.mode)
+		if err != nil {
 			return nil, err
 		}
-		lease = file.preferRegistered(lease)
-		defer lease.Release()
-		defer file.deregisterIfRecalled(lease)
+		defer acquired.Release()
+		lease = acquired
 	}
-	for {
-		if changed, err = file.tryBudgetedChange(ctx, requested, lease); !errors.Is(err, errUnregistered) {
-			return changed, err
-		}
-		if err := file.register(ctx, lease, requested.isAppend()); err != nil {
-			return nil, err
-		}
-		// Under a recalled lease a truncation commits at once, so other clients would see the file without the write that follows.
-		if needsNextLease(lease, attempt) || attempt < maxRecalledLeaseCount && requested.size == 0 && lease.IsRecalled() {
-			return nil, errUnregistered
-		}
-	}
-}
-
-func (file *File) tryBudgetedChange(ctx context.Context, requested change, lease *writelease.Lease) (*commit, error) {
-	reservedSize := int64(requested.size) + segmentOverhead + file.table.commitOverhead
-	if err := file.table.reserve(ctx, file, reservedSize); err != nil {
+	reservedSize := int64(requested.size) + segmentOverhead + table.commitOverhead
+	if err := table.reserve(ctx, file, reservedSize); err != nil {
 		return nil, err
 	}
 	changed, usedSize, err := file.tryChange(requested, lease)
-	file.table.budget.release(reservedSize - usedSize)
+	table.budget.release(reservedSize - usedSize)
 	return changed, err
 }
 
@@ -162,6 +125,10 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 	session, err := file.table.config.GetSession()
 	if err != nil {
 		return nil, 0, err
+	}
+	// A pinned write has succeeded already, as a store to a mapping.
+	if requested.pinned == nil && file.table.isStopped.Load() {
+		return nil, 0, errStopped
 	}
 	if first := file.getFirstLocked(); first != nil && first.session != session {
 		file.abortSessionLocked(first.session)
@@ -178,16 +145,13 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 			return nil, 0, err
 		}
 	}
-	if !requested.isAtomic && requested.pinned == nil && !file.isRegisteredLocked(lease, requested.isAppend()) {
-		return nil, 0, errUnregistered
-	}
 	if changed == nil {
 		changed, usedSize = file.addCommitLocked(session), file.table.commitOverhead
 		changed.setLease(lease)
 	}
 	changed.isOverwriting = changed.isOverwriting || requested.mode == writelease.ModeExclusive
 	addedSize, filled := requested.apply(changed)
-	file.countChange(&requested)
+	file.countChangeLocked(&requested, changed.lease)
 	if addedSize > 0 {
 		usedSize += int64(addedSize) + segmentOverhead
 	}

@@ -25,7 +25,6 @@ func (owner *commit) setLease(lease *writelease.Lease) {
 // HandleRecall implements writelease.Config.OnRecall.
 func (table *Table) HandleRecall(inode volume.InodeID) {
 	if file := table.findFile(inode); file != nil {
-		file.deregister()
 		file.startSync()
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/kivane/kivo/internal/client/lostwrites"
+	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -34,14 +34,13 @@ func (lost *loss) getError() error {
 	return lost.err
 }
 
-// recordLossLocked runs before the lost commit finishes, so that whoever waits for it finds the loss and its mark.
+// recordLossLocked runs before the lost commit finishes, so that whoever waits for it finds the loss.
 func (file *File) recordLossLocked(err error) {
-	table, inode := file.table, file.id
+	table := file.table
 	file.setLoss(&loss{err: err, isTransient: isNoSpace(err)})
 	table.metrics.losses.Inc()
 	table.config.Logger.Error("buffered changes of a file were lost; its fsync, close, rename and link fail", "inode", file.id, "error", err)
 	table.config.OnDiverged(file.id)
-	table.config.Marks.Add(inode, lostwrites.MarkIfRegistered)
 }
 
 func (file *File) setLoss(lost *loss) {
@@ -53,21 +52,14 @@ func (file *File) setLoss(lost *loss) {
 	file.loss.Store(lost)
 }
 
-// AddLoss records a loss of changes of inode that the client has never seen, and starts to commit update. The caller reports it itself.
-func (table *Table) AddLoss(inode volume.InodeID, update lostwrites.Update) {
+// AddLoss records a loss of changes of inode that the client has never seen. The caller reports it itself, and calls Mark if none has.
+func (table *Table) AddLoss(inode volume.InodeID) {
 	file := table.acquireFile(inode)
 	defer table.releaseFile(file)
-	file.mu.Lock()
-	defer file.mu.Unlock()
-	if update == lostwrites.Mark && file.pinCount > 0 {
-		// The changes were made under the registration of a pin, so a later truncation by another client voids their mark.
-		update = lostwrites.MarkIfRegistered
-	}
 	lost := &loss{err: errLostByGateway}
 	lost.isReported.Store(true)
 	file.sharedChangeCount.Add(1)
 	file.setLoss(lost)
-	table.config.Marks.Add(inode, update)
 }
 
 // getLossSince returns the latest loss, or nil if that is known.
@@ -95,16 +87,18 @@ func (descriptor *Descriptor) checkChange(isWrite bool) error {
 	return lost.report()
 }
 
-// countChange attributes a buffered change to the descriptors whose close must report its loss.
+// countChangeLocked attributes a buffered change to the descriptors whose close must report its loss.
 // The kernel writes the pages of a mapping through any descriptor.
-func (file *File) countChange(made *change) {
+func (file *File) countChangeLocked(made *change, lease *writelease.Lease) {
 	switch {
 	case made.isAtomic:
+		return
 	case made.descriptor != nil && made.pinned == nil:
 		made.descriptor.changeCount.Add(1)
 	default:
 		file.sharedChangeCount.Add(1)
 	}
+	file.noteLeaseLocked(lease)
 }
 
 // getChangeCount rises with each buffered change that the descriptor may have made.

@@ -41,7 +41,12 @@ func (file *File) getBaseOverlayLocked() Overlay {
 
 // HasChanges reports whether GetOverlay may add anything to the committed state of inode.
 func (table *Table) HasChanges(inode volume.InodeID) bool {
-	return table.hasCommit(inode, (*commit).hasChanges)
+	return table.hasCommit(inode, func(*commit) bool { return true })
+}
+
+// HasData reports whether inode has written bytes that are not committed. It never waits.
+func (table *Table) HasData(inode volume.InodeID) bool {
+	return table.hasCommit(inode, func(unfinished *commit) bool { return unfinished.batch.HasData() })
 }
 
 func (table *Table) hasCommit(inode volume.InodeID, isMatch func(*commit) bool) bool {
@@ -85,19 +90,13 @@ func (file *File) drainOverlay(ctx context.Context) (Overlay, error) {
 
 // HasTruncation reports whether a truncation of inode is buffered. It never waits.
 func (table *Table) HasTruncation(inode volume.InodeID) bool {
-	file := table.findFile(inode)
-	if file == nil {
-		return false
-	}
-	file.mu.Lock()
-	defer file.mu.Unlock()
-	return slices.ContainsFunc(file.queue.Commits(), func(unfinished *commit) bool { return unfinished.batch.HasTruncation() })
+	return table.hasCommit(inode, func(unfinished *commit) bool { return unfinished.batch.HasTruncation() })
 }
 
 // isUnpredictable reports whether only the shard can tell the effect of the commit.
 // After its lease has expired, another client may have saved content that the commit must not hide.
 func (owner *commit) isUnpredictable() bool {
-	return owner.isAtomic || owner.batch.HasAppends() || owner.hasChanges() && !owner.lease.IsValid()
+	return owner.isAtomic || owner.batch.HasAppends() || !owner.lease.IsValid()
 }
 
 func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCaptured bool) {
@@ -108,9 +107,7 @@ func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCap
 	}
 	overlay = file.getBaseOverlayLocked()
 	for _, unfinished := range file.queue.Commits() {
-		if unfinished.hasChanges() {
-			overlay.Add(&unfinished.batch)
-		}
+		overlay.Add(&unfinished.batch)
 	}
 	if read != nil {
 		for _, unfinished := range slices.Backward(file.queue.Commits()) {

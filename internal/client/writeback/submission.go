@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"syscall"
 
@@ -18,23 +19,16 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 	write := submitted.batch.Encode()
 	write.Inode, submitted.ExtentCount = uint64(file.id), len(write.Extents)+len(write.Appends)
 	write.Create = submitted.create
-	if submitted.writer != nil {
-		write.Writer = file.encodeWriterUpdate(submitted.writer)
-	}
-	if submitted.lease != nil {
-		write.Fence = submitted.lease.NewFence(submitted.IsBuffered)
-		// Appends survive another client's appends even if their exclusive lease expires.
-		write.Fence.IsAppend = write.Fence.IsAppend || submitted.isAppendOnly()
-	}
+	write.Fence = submitted.lease.NewFence(submitted.IsBuffered)
+	// Appends survive another client's appends even if their exclusive lease expires.
+	write.Fence.IsAppend = write.Fence.IsAppend || submitted.isAppendOnly()
 	for _, upload := range submitted.uploads {
 		write.UnconfirmedChunks = append(write.UnconfirmedChunks, upload.pack.Chunk)
 	}
 	operation := newWriteOperation(write)
 	operation.Predecessor = predecessor
 	stamp := file.table.config.Metadata.Cache().NewStamp()
-	if submitted.hasChanges() {
-		file.table.metrics.commits.Inc()
-	}
+	file.table.metrics.commits.Inc()
 	return submitted.session.Submit(file.id.Shard(), operation, func(reply router.Reply) {
 		addWrittenExtents(write, reply.Response)
 		file.handleReply(submitted, operation, stamp, reply)
@@ -71,6 +65,24 @@ func newWriteOperation(write *metapb.Write) *metapb.Operation {
 	return metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})
 }
 
+// executeWrite commits a Write that changes no content, and so needs no lease and no position in the file's queue.
+// It succeeds without a result if the file was deleted, or if its number is invalid.
+func (table *Table) executeWrite(ctx context.Context, session *router.Session, write *metapb.Write) (*metapb.NamespaceResult, error) {
+	inode, metadata := volume.InodeID(write.Inode), table.config.Metadata
+	stamp := metadata.Cache().NewStamp()
+	response, err := session.Execute(ctx, inode.Shard(), newWriteOperation(write), func(reply router.Reply) {
+		if !write.IsWriterUpdate() {
+			metadata.InstallResult(reply, stamp, volume.InodeKey(inode))
+		}
+	})
+	result := response.GetResult().GetNamespace()
+	err = cmp.Or(err, result.GetError())
+	if err == error(syscall.ESTALE) || errors.Is(err, router.ErrInvalidRequest) { //nolint:errorlint // Only the shard's own errno counts.
+		return nil, nil
+	}
+	return result, err
+}
+
 // getReplyError returns the failure of an operation's request or of its result.
 func getReplyError(reply router.Reply) error {
 	return cmp.Or(reply.Err, reply.Response.GetResult().GetNamespace().GetError())
@@ -85,9 +97,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	if create != nil {
 		keys = append(keys, getNameKey(create), volume.InodeKey(volume.InodeID(create.GetDirectory())))
 	}
-	if answered.hasChanges() {
-		file.table.config.Metadata.InstallResult(reply, stamp, keys...)
-	}
+	file.table.config.Metadata.InstallResult(reply, stamp, keys...)
 	if !answered.IsAwaitingAnswer(operation.GetSequence()) {
 		return
 	}
@@ -95,6 +105,9 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	case reply.Err != nil && answered.session.Err() != nil:
 		file.queue.Abort(reply.Err)
 	case errors.Is(err, syscall.ECANCELED):
+		if answered.fencedCount++; answered.IsBuffered && answered.fencedCount < maxFencedAttemptCount {
+			answered.MarkFenced()
+		}
 		file.queue.Answer(answered, errLeaseExpired)
 	case err == error(syscall.EIO) && answered.canUploadAgain(): //nolint:errorlint // Only the shard's own errno counts.
 		// The sweep takes a chunk that has stayed unreferenced for long, as while its shard had no quorum.
@@ -103,9 +116,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	case err != nil:
 		file.queue.Answer(answered, err)
 	default:
-		if answered.hasChanges() {
-			answered.appliedIndex = result.GetIndex()
-		}
+		answered.appliedIndex = result.GetIndex()
 		file.queue.Answer(answered, nil)
 	}
 	file.advanceLocked()

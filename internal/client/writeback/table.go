@@ -45,17 +45,12 @@ const (
 type Config struct {
 	// BufferSize bounds the bytes that are neither stored in chunks nor committed.
 	BufferSize int64
-	// WriterID identifies the client among the writers of a file. It is not 0.
-	WriterID uint64
-	// GetSession returns the session for a new change, or the reason why changes are refused.
+	// GetSession returns the current session, and the reason if changes are refused.
 	GetSession func() (*router.Session, error)
 	Leases     *writelease.Manager
 	Metadata   *metareader.Reader
 	Chunks     *chunkclient.Client
 	Data       *datacache.Cache
-	Marks      *lostwrites.Marker
-	// IsComplete asks the shard of inode whether the file lacks no writes.
-	IsComplete func(ctx context.Context, inode volume.InodeID) (bool, error)
 	// RunUninterrupted runs the wait for a change that was already sent, which an interrupt of ctx must not end.
 	RunUninterrupted func(ctx context.Context, wait func(context.Context) error) error
 	// OnDiverged reports that the committed state of inode differs from what the client has
@@ -77,6 +72,10 @@ type Table struct {
 	space        spaceHistory
 	startTime    time.Time
 	goroutines   sync.WaitGroup
+	marks        *lostwrites.Marker
+	// isStopped is set by StopChanges, and closed is closed by Close.
+	isStopped atomic.Bool
+	closed    chan struct{}
 
 	mu    sync.RWMutex
 	files map[volume.InodeID]*File
@@ -84,11 +83,12 @@ type Table struct {
 	dirtyFiles map[*File]struct{}
 	// unsyncedLosses has the last loss of each file, until a Descriptor.Sync has reported it. It outlives the File.
 	unsyncedLosses map[volume.InodeID]*loss
+	fences         map[*writelease.Lease]*pinFence
 }
 
 // NewTable returns an empty table.
 func NewTable(config Config) *Table {
-	return &Table{
+	table := &Table{
 		config:         config,
 		startTime:      suspend.Now(),
 		metrics:        newMetrics(config.Registerer),
@@ -97,14 +97,30 @@ func NewTable(config Config) *Table {
 		files:          make(map[volume.InodeID]*File),
 		dirtyFiles:     make(map[*File]struct{}),
 		unsyncedLosses: make(map[volume.InodeID]*loss),
+		fences:         make(map[*writelease.Lease]*pinFence),
+		closed:         make(chan struct{}),
 	}
+	table.marks = lostwrites.NewMarker(table.sendMark)
+	return table
 }
 
 // readClock returns a monotonic time that also advances while the machine is suspended, as the nodes' clocks do meanwhile.
 func (table *Table) readClock() time.Time { return table.startTime.Add(suspend.Since(table.startTime)) }
 
-// Wait returns when all goroutines have stopped. The last session must have ended.
-func (table *Table) Wait() { table.goroutines.Wait() }
+// StopChanges refuses all later changes but those of pins, so that a SyncAll that follows covers every accepted one.
+func (table *Table) StopChanges() {
+	table.isStopped.Store(true)
+	for _, file := range table.listFiles() {
+		file.seal() // This waits for a change that holds File.mu.
+	}
+}
+
+// Close returns when all goroutines have stopped. The last session must have ended.
+func (table *Table) Close() {
+	close(table.closed)
+	table.marks.Close()
+	table.goroutines.Wait()
+}
 
 // ListInodes returns the inodes that are open or have unfinished changes.
 func (table *Table) ListInodes() []volume.InodeID {
@@ -140,9 +156,6 @@ func (table *Table) FailSession(session *router.Session) {
 	for _, file := range table.listFiles() {
 		file.mu.Lock()
 		file.abortSessionLocked(session)
-		if file.registration != nil && file.registration.lease.Session() == session {
-			file.deregisterLocked()
-		}
 		file.mu.Unlock()
 	}
 }

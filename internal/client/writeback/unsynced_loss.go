@@ -50,7 +50,7 @@ func (descriptor *Descriptor) reportUnsyncedLoss(ctx context.Context) error {
 	if lost == nil {
 		return nil
 	}
-	isComplete, err := table.config.IsComplete(ctx, descriptor.ID())
+	isComplete, err := table.isComplete(ctx, descriptor.ID())
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (table *Table) ReportLossesToDirectory(ctx context.Context, isDryRun bool, 
 		} else if !isAffected {
 			continue
 		}
-		if isComplete, err := table.config.IsComplete(ctx, inode); err != nil {
+		if isComplete, err := table.isComplete(ctx, inode); err != nil {
 			return err
 		} else if isComplete {
 			table.forgetLoss(inode, lost)

@@ -77,6 +77,9 @@ func (batch *Batch) HasTruncation() bool { return batch.truncateSize != nil }
 // HasAppends reports whether the batch has data whose offset is not known yet.
 func (batch *Batch) HasAppends() bool { return len(batch.appends) > 0 }
 
+// HasData reports whether the batch has a write or an append.
+func (batch *Batch) HasData() bool { return len(batch.writes) > 0 || batch.HasAppends() }
+
 // AcceptsAppend reports whether Append may be called.
 func (batch *Batch) AcceptsAppend() bool {
 	return len(batch.writes)+len(batch.appends) < maxSegmentCount

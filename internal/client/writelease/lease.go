@@ -22,12 +22,17 @@ type Lease struct {
 	// term is the shard lease with which this one ends. Changes that outlive it fail if another session has changed the file.
 	term       *router.Lease
 	isRecalled atomic.Bool
+	// isFirst is set before the file exists.
+	isFirst bool
 
 	// The Manager's mutex guards the remaining fields. Each pin is also a use.
 	useCount int
 	pins     []*Pin
 	// recallTime is zero until a recall. New pins do not wait before nextDrainTime; see [Manager.AcquireForPin].
 	recallTime, nextDrainTime time.Time
+	hasEnded                  bool
+	// ended is nil until a call of Ended.
+	ended chan struct{}
 }
 
 func (lease *Lease) covers(mode metapb.WriteMode) bool {
@@ -37,6 +42,24 @@ func (lease *Lease) covers(mode metapb.WriteMode) bool {
 // NewFence returns the fence of a Write of changes that were made under the lease.
 func (lease *Lease) NewFence(isBuffered bool) *metapb.WriteFence {
 	return &metapb.WriteFence{Token: lease.grant.GetToken(), IsAppend: lease.mode == ModeAppend, IsBuffered: isBuffered}
+}
+
+// Token orders the lease among those of its file.
+func (lease *Lease) Token() uint64 { return lease.grant.GetToken() }
+
+// IsFirst reports whether the file was created under the lease, and so has had no earlier one.
+func (lease *Lease) IsFirst() bool { return lease.isFirst }
+
+// Ended returns a channel that is closed once the lease has no use, and can get none.
+func (lease *Lease) Ended() <-chan struct{} {
+	lease.manager.mu.Lock()
+	defer lease.manager.mu.Unlock()
+	if lease.ended == nil {
+		if lease.ended = make(chan struct{}); lease.hasEnded {
+			close(lease.ended)
+		}
+	}
+	return lease.ended
 }
 
 // Inode returns the file of the lease.
@@ -81,7 +104,13 @@ func (lease *Lease) Release() {
 func (lease *Lease) returnIfUnusedLocked() {
 	manager := lease.manager
 	file := manager.files[lease.inode]
-	if lease.useCount > 0 || file != nil && file.current == lease || manager.granted[lease.id] != lease {
+	if lease.useCount > 0 || file != nil && file.current == lease || lease.hasEnded {
+		return
+	}
+	if lease.hasEnded = true; lease.ended != nil {
+		close(lease.ended)
+	}
+	if manager.granted[lease.id] != lease {
 		return
 	}
 	delete(manager.granted, lease.id)

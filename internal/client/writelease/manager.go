@@ -88,10 +88,15 @@ func (manager *Manager) Acquire(ctx context.Context, inode volume.InodeID, mode 
 
 // AcquireForCreate is Acquire for the exclusive lease of a file that is about to be created under name.
 func (manager *Manager) AcquireForCreate(ctx context.Context, inode volume.InodeID, name volume.Key) (*Lease, error) {
-	if offered := manager.takeOffer(name, inode); offered != nil {
-		return offered, nil
+	lease := manager.takeOffer(name, inode)
+	if lease == nil {
+		var err error
+		if lease, err = manager.acquire(ctx, inode, &metapb.AcquireWriteLease{Inode: uint64(name.Inode), Name: []byte(name.Name)}); err != nil {
+			return nil, err
+		}
 	}
-	return manager.acquire(ctx, inode, &metapb.AcquireWriteLease{Inode: uint64(name.Inode), Name: []byte(name.Name)})
+	lease.isFirst = true
+	return lease, nil
 }
 
 func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, message *metapb.AcquireWriteLease) (*Lease, error) {

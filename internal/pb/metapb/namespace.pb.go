@@ -281,7 +281,9 @@ type Attributes struct {
 	// shard. It becomes 0 when the directory gets an entry that is not a directory.
 	SpreadLevelCount uint32 `protobuf:"varint,17,opt,name=spread_level_count,json=spreadLevelCount,proto3" json:"spread_level_count,omitempty"`
 	// The shard of a directory's first subdirectories, while spread_level_count is not 0.
-	GroupShard    uint32 `protobuf:"varint,18,opt,name=group_shard,json=groupShard,proto3" json:"group_shard,omitempty"`
+	GroupShard uint32 `protobuf:"varint,18,opt,name=group_shard,json=groupShard,proto3" json:"group_shard,omitempty"`
+	// Set for good once the file has been appended to, shortened, or extended by a later writer. Needs cluster version 4.
+	IsResized     bool `protobuf:"varint,19,opt,name=is_resized,json=isResized,proto3" json:"is_resized,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *Attributes) GetGroupShard() uint32 {
 		return x.GroupShard
 	}
 	return 0
+}
+
+func (x *Attributes) GetIsResized() bool {
+	if x != nil {
+		return x.IsResized
+	}
+	return false
 }
 
 type Timestamp struct {
@@ -1058,7 +1067,8 @@ type Write struct {
 	// Chunks of extents that two regions have not acknowledged yet. The inode is
 	// unconfirmed until a ConfirmUpload, or until recovery decides.
 	UnconfirmedChunks []*ChunkReference `protobuf:"bytes,7,rep,name=unconfirmed_chunks,json=unconfirmedChunks,proto3" json:"unconfirmed_chunks,omitempty"`
-	// Sets InodeRecord.has_lost_writes of a regular file.
+	// Sets InodeRecord.has_lost_writes of a regular file. From cluster version 4 on, fence is that of the lost changes,
+	// and the mark is void if the file has been truncated to 0 under a later lease.
 	MarksLostWrites bool `protobuf:"varint,8,opt,name=marks_lost_writes,json=marksLostWrites,proto3" json:"marks_lost_writes,omitempty"`
 	// Applies between truncate_size and extents.
 	Allocation *Allocation `protobuf:"bytes,9,opt,name=allocation,proto3" json:"allocation,omitempty"`
@@ -1187,10 +1197,11 @@ func (x *Write) GetFence() *WriteFence {
 	return nil
 }
 
-// WriterUpdate changes a client's entry in InodeRecord.writers. Its parts apply in field order.
+// WriterUpdate changes an entry of InodeRecord.writers. Its parts apply in field order.
+// A client of version 3 has an entry while it buffers changes. Later clients have one for each pinned lease.
 type WriterUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Not 0. It identifies the client across its sessions, and a mount across its daemons.
+	// Not 0. It identifies the entry across sessions.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Sets InodeRecord.has_lost_writes if the entry exists.
 	HasLostWrites bool `protobuf:"varint,2,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
@@ -1198,7 +1209,8 @@ type WriterUpdate struct {
 	Deregisters bool `protobuf:"varint,3,opt,name=deregisters,proto3" json:"deregisters,omitempty"`
 	// If not 0, stores the entry with this token of a write lease.
 	RegisteredToken uint64 `protobuf:"varint,4,opt,name=registered_token,json=registeredToken,proto3" json:"registered_token,omitempty"`
-	// The Write fails with EIO, and has no effect, if the file is marked or has the entry of a fenced session.
+	// The Write fails with EIO, and has no effect, if the file is marked.
+	// Under cluster version 3, the entry of a fenced session counts too.
 	RequiresCompleteness bool `protobuf:"varint,5,opt,name=requires_completeness,json=requiresCompleteness,proto3" json:"requires_completeness,omitempty"`
 	// Writer.is_append_only of the stored entry.
 	IsAppendOnly bool `protobuf:"varint,6,opt,name=is_append_only,json=isAppendOnly,proto3" json:"is_append_only,omitempty"`
@@ -2534,6 +2546,9 @@ type NamespaceResult struct {
 	// After a Write: the sequence of the inode's last Write that can still be rolled
 	// back, or 0. If that happens, a Write with this one as its predecessor fails with EIO.
 	PendingSequence uint64 `protobuf:"varint,7,opt,name=pending_sequence,json=pendingSequence,proto3" json:"pending_sequence,omitempty"`
+	// After WriterUpdate.requires_completeness has failed: the sessions that have changed the file since its create.
+	// 0 stands for any further ones. Needs cluster version 4.
+	WriterSessions []uint64 `protobuf:"varint,8,rep,packed,name=writer_sessions,json=writerSessions,proto3" json:"writer_sessions,omitempty"`
 	// A prepare has failed with EAGAIN because of a reservation. The client queues behind it with one of its own.
 	IsNameReserved bool `protobuf:"varint,30,opt,name=is_name_reserved,json=isNameReserved,proto3" json:"is_name_reserved,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2617,6 +2632,13 @@ func (x *NamespaceResult) GetPendingSequence() uint64 {
 		return x.PendingSequence
 	}
 	return 0
+}
+
+func (x *NamespaceResult) GetWriterSessions() []uint64 {
+	if x != nil {
+		return x.WriterSessions
+	}
+	return nil
 }
 
 func (x *NamespaceResult) GetIsNameReserved() bool {
@@ -3559,10 +3581,12 @@ type InodeRecord struct {
 	FirstParent uint64 `protobuf:"fixed64,14,opt,name=first_parent,json=firstParent,proto3" json:"first_parent,omitempty"`
 	// A directory with another entry for the inode than that in attributes.parent, or 0. It becomes the parent when that entry is removed.
 	NextParent uint64 `protobuf:"fixed64,21,opt,name=next_parent,json=nextParent,proto3" json:"next_parent,omitempty"`
-	// The file cannot replace another while it has the entry of another session.
-	Writers       []*Writer `protobuf:"bytes,22,rep,name=writers,proto3" json:"writers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Under cluster version 3, the file cannot replace another while it has the entry of another session.
+	Writers []*Writer `protobuf:"bytes,22,rep,name=writers,proto3" json:"writers,omitempty"`
+	// The highest token of a truncation to 0. Needs cluster version 4.
+	ReplacementToken uint64 `protobuf:"varint,23,opt,name=replacement_token,json=replacementToken,proto3" json:"replacement_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InodeRecord) Reset() {
@@ -3721,6 +3745,13 @@ func (x *InodeRecord) GetWriters() []*Writer {
 	return nil
 }
 
+func (x *InodeRecord) GetReplacementToken() uint64 {
+	if x != nil {
+		return x.ReplacementToken
+	}
+	return 0
+}
+
 type PendingWrite struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Index                uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -3794,9 +3825,11 @@ type UndoRecord struct {
 	// The Write cleared InodeRecord.has_lost_writes.
 	HadLostWrites bool `protobuf:"varint,6,opt,name=had_lost_writes,json=hadLostWrites,proto3" json:"had_lost_writes,omitempty"`
 	// The entries of InodeRecord.writers that the Write removed, and those of its own session.
-	Writers       []*Writer `protobuf:"bytes,7,rep,name=writers,proto3" json:"writers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Writers []*Writer `protobuf:"bytes,7,rep,name=writers,proto3" json:"writers,omitempty"`
+	// The previous InodeRecord.replacement_token, if the Write raised it.
+	ReplacementToken *uint64 `protobuf:"varint,8,opt,name=replacement_token,json=replacementToken,proto3,oneof" json:"replacement_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UndoRecord) Reset() {
@@ -3876,6 +3909,13 @@ func (x *UndoRecord) GetWriters() []*Writer {
 		return x.Writers
 	}
 	return nil
+}
+
+func (x *UndoRecord) GetReplacementToken() uint64 {
+	if x != nil && x.ReplacementToken != nil {
+		return *x.ReplacementToken
+	}
+	return 0
 }
 
 type ExtentChange struct {
@@ -4379,7 +4419,7 @@ var File_internal_pb_metapb_namespace_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\x1a$internal/pb/metapb/write_lease.proto\"\xe3\x04\n" +
+	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\x1a$internal/pb/metapb/write_lease.proto\"\x82\x05\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
@@ -4406,7 +4446,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"xattrCount\x12,\n" +
 	"\x12spread_level_count\x18\x11 \x01(\rR\x10spreadLevelCount\x12\x1f\n" +
 	"\vgroup_shard\x18\x12 \x01(\rR\n" +
-	"groupShard\"G\n" +
+	"groupShard\x12\x1d\n" +
+	"\n" +
+	"is_resized\x18\x13 \x01(\bR\tisResized\"G\n" +
 	"\tTimestamp\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x12R\aseconds\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\rR\vnanoseconds\"\xb3\x01\n" +
@@ -4581,7 +4623,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\rObservedEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12-\n" +
-	"\x12requires_ownership\x18\x03 \x01(\bR\x11requiresOwnership\"\xd0\x02\n" +
+	"\x12requires_ownership\x18\x03 \x01(\bR\x11requiresOwnership\"\xf9\x02\n" +
 	"\x0fNamespaceResult\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12#\n" +
@@ -4589,7 +4631,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x18.kivo.meta.ObservedEntryR\aentries\x12-\n" +
 	"\x06inodes\x18\x05 \x03(\v2\x15.kivo.meta.AttributesR\x06inodes\x124\n" +
 	"\aresults\x18\x06 \x03(\v2\x1a.kivo.meta.NamespaceResultR\aresults\x12)\n" +
-	"\x10pending_sequence\x18\a \x01(\x04R\x0fpendingSequence\x12(\n" +
+	"\x10pending_sequence\x18\a \x01(\x04R\x0fpendingSequence\x12'\n" +
+	"\x0fwriter_sessions\x18\b \x03(\x04R\x0ewriterSessions\x12(\n" +
 	"\x10is_name_reserved\x18\x1e \x01(\bR\x0eisNameReserved\"S\n" +
 	"\x10DescribeResponse\x12?\n" +
 	"\fdescriptions\x18\x01 \x03(\v2\x1b.kivo.meta.EntryDescriptionR\fdescriptions\"E\n" +
@@ -4663,7 +4706,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\x81\x06\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xae\x06\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -4691,11 +4734,12 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\ffirst_parent\x18\x0e \x01(\x06R\vfirstParent\x12\x1f\n" +
 	"\vnext_parent\x18\x15 \x01(\x06R\n" +
 	"nextParent\x12+\n" +
-	"\awriters\x18\x16 \x03(\v2\x11.kivo.meta.WriterR\awriters\"v\n" +
+	"\awriters\x18\x16 \x03(\v2\x11.kivo.meta.WriterR\awriters\x12+\n" +
+	"\x11replacement_token\x18\x17 \x01(\x04R\x10replacementToken\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
-	"\x16has_unconfirmed_chunks\x18\x03 \x01(\bR\x14hasUnconfirmedChunks\"\xca\x02\n" +
+	"\x16has_unconfirmed_chunks\x18\x03 \x01(\bR\x14hasUnconfirmedChunks\"\x92\x03\n" +
 	"\n" +
 	"UndoRecord\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x125\n" +
@@ -4705,7 +4749,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x17.kivo.meta.ExtentChangeR\achanges\x12:\n" +
 	"\rerased_ranges\x18\x05 \x03(\v2\x15.kivo.meta.LayerRangeR\ferasedRanges\x12&\n" +
 	"\x0fhad_lost_writes\x18\x06 \x01(\bR\rhadLostWrites\x12+\n" +
-	"\awriters\x18\a \x03(\v2\x11.kivo.meta.WriterR\awriters\"j\n" +
+	"\awriters\x18\a \x03(\v2\x11.kivo.meta.WriterR\awriters\x120\n" +
+	"\x11replacement_token\x18\b \x01(\x04H\x00R\x10replacementToken\x88\x01\x01B\x14\n" +
+	"\x12_replacement_token\"j\n" +
 	"\fExtentChange\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\x04R\x05layer\x12)\n" +
 	"\x06extent\x18\x02 \x01(\v2\x11.kivo.meta.ExtentR\x06extent\x12\x19\n" +
@@ -4958,6 +5004,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 	}
 	file_internal_pb_metapb_namespace_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_pb_metapb_namespace_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -42,6 +42,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.XattrCount = m.XattrCount
 	r.SpreadLevelCount = m.SpreadLevelCount
 	r.GroupShard = m.GroupShard
+	r.IsResized = m.IsResized
 	if rhs := m.SymlinkTarget; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -799,6 +800,11 @@ func (m *NamespaceResult) CloneVT() *NamespaceResult {
 		}
 		r.Results = tmpContainer
 	}
+	if rhs := m.WriterSessions; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WriterSessions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1176,6 +1182,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.DeadSize = m.DeadSize
 	r.FirstParent = m.FirstParent
 	r.NextParent = m.NextParent
+	r.ReplacementToken = m.ReplacementToken
 	if rhs := m.Layers; rhs != nil {
 		tmpContainer := make([]*LayerRange, len(rhs))
 		for k, v := range rhs {
@@ -1262,6 +1269,10 @@ func (m *UndoRecord) CloneVT() *UndoRecord {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Writers = tmpContainer
+	}
+	if rhs := m.ReplacementToken; rhs != nil {
+		tmpVal := *rhs
+		r.ReplacementToken = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1466,6 +1477,18 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsResized {
+		i--
+		if m.IsResized {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.GroupShard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupShard))
@@ -3588,6 +3611,26 @@ func (m *NamespaceResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.WriterSessions) > 0 {
+		var pksize2 int
+		for _, num := range m.WriterSessions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.WriterSessions {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.PendingSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingSequence))
 		i--
@@ -4559,6 +4602,13 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacementToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacementToken))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Writers) > 0 {
 		for iNdEx := len(m.Writers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Writers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4790,6 +4840,11 @@ func (m *UndoRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacementToken != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReplacementToken))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Writers) > 0 {
 		for iNdEx := len(m.Writers) - 1; iNdEx >= 0; iNdEx-- {
@@ -5405,6 +5460,9 @@ func (m *Attributes) SizeVT() (n int) {
 	}
 	if m.GroupShard != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GroupShard))
+	}
+	if m.IsResized {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6220,6 +6278,13 @@ func (m *NamespaceResult) SizeVT() (n int) {
 	if m.PendingSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingSequence))
 	}
+	if len(m.WriterSessions) > 0 {
+		l = 0
+		for _, e := range m.WriterSessions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if m.IsNameReserved {
 		n += 3
 	}
@@ -6643,6 +6708,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReplacementToken != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacementToken))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6705,6 +6773,9 @@ func (m *UndoRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReplacementToken != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReplacementToken))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7310,6 +7381,26 @@ func (m *Attributes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsResized", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsResized = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12187,6 +12278,82 @@ func (m *NamespaceResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.WriterSessions = append(m.WriterSessions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.WriterSessions) == 0 {
+					m.WriterSessions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.WriterSessions = append(m.WriterSessions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterSessions", wireType)
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsNameReserved", wireType)
@@ -14972,6 +15139,25 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementToken", wireType)
+			}
+			m.ReplacementToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacementToken |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15359,6 +15545,26 @@ func (m *UndoRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementToken", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacementToken = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

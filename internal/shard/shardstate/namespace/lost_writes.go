@@ -13,9 +13,37 @@ import (
 
 // markLostWrites applies Write.MarksLostWrites.
 func (m *mutation) markLostWrites(file *inodeRecord, write *metapb.Write) {
-	if write.MarksLostWrites && m.Version >= volume.ClusterVersion2 && file.fileType() == syscall.S_IFREG {
+	switch {
+	case !write.MarksLostWrites || m.Version < volume.ClusterVersion2 || file.fileType() != syscall.S_IFREG:
+	case m.isOrderedMark(write):
+		m.setLostWrites(file, write.Fence.Token+1)
+	default:
 		m.setLostWrites(file, volume.GetFirstWriteToken(m.Index))
 	}
+}
+
+// isOrderedMark reports whether write is only a mark, with the token of the lost changes.
+func (m *mutation) isOrderedMark(write *metapb.Write) bool {
+	return m.Version.HasOrderedLossMarks() && write.MarksLostWrites && write.Fence != nil && write.Create == nil && !needsLease(write)
+}
+
+// isVoidMark reports whether write marks changes that a later truncation to 0 would have removed in any case.
+// A mark waits while the file has an unconfirmed Write, so no rollback can undo that truncation afterwards.
+func (m *mutation) isVoidMark(file *inodeRecord, write *metapb.Write) bool {
+	return m.isOrderedMark(write) && write.Fence.Token < file.ReplacementToken && len(file.PendingWrites) == 0
+}
+
+// listWriterSessions returns NamespaceResult.WriterSessions.
+func (record *inodeRecord) listWriterSessions() (sessions []uint64) {
+	for _, last := range []*metapb.LastWrite{record.LastChange, record.LastAppend} {
+		if last != nil {
+			sessions = append(sessions, last.Session)
+		}
+		if last.GetOtherSessionToken() != 0 {
+			sessions = append(sessions, 0)
+		}
+	}
+	return sessions
 }
 
 // setLostWrites marks file. Another session's truncation clears the mark only under a lease with at least firstToken.
@@ -36,5 +64,16 @@ func (m *mutation) clearLostWrites(file *inodeRecord, write *metapb.Write, undo 
 	precedesLoss := write.Fence != nil && write.Fence.Token < file.LastLoss.GetToken() && file.LastLoss.Session != uint64(m.Session)
 	if replacesContent(write) && !precedesLoss {
 		undo.HadLostWrites, file.HasLostWrites = file.HasLostWrites, false
+	}
+	if m.Version.HasOrderedLossMarks() && replacesContent(write) && write.Fence.GetToken() > file.ReplacementToken {
+		undo.ReplacementToken, file.ReplacementToken = new(file.ReplacementToken), write.Fence.Token
+	}
+}
+
+// restoreLostWrites undoes clearLostWrites.
+func restoreLostWrites(file *inodeRecord, undo *metapb.UndoRecord) {
+	file.HasLostWrites = file.HasLostWrites || undo.HadLostWrites
+	if undo.ReplacementToken != nil {
+		file.ReplacementToken = *undo.ReplacementToken
 	}
 }

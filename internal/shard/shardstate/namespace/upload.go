@@ -169,7 +169,7 @@ func (m *mutation) rollBackWrites(file *inodeRecord, position int) {
 	for _, pending := range slices.Backward(file.PendingWrites[position:]) {
 		undo := m.takeUndoRecord(file, pending)
 		m.revertContent(file, undo)
-		file.HasLostWrites = file.HasLostWrites || undo.HadLostWrites
+		restoreLostWrites(file, undo)
 		restoreWriters(file, undo)
 		if !m.IsFenced(volume.SessionID(file.Uploader)) {
 			m.store.Set(makeKey(tableRollbacks, file.Uploader, pending.Sequence), nil)

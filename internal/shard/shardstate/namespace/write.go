@@ -50,7 +50,10 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	result.Inode = uint64(file.id())
 	if write.IsWriterUpdate() {
 		result.PendingSequence = file.getPendingSequence()
-		return m.applyWriterUpdate(file, write.Writer)
+		return m.applyWriterUpdate(file, write.Writer, result)
+	}
+	if m.isVoidMark(file, write) {
+		return 0
 	}
 	m.updateWriters(file, write.Writer)
 	if target.directory != nil {

@@ -24,6 +24,8 @@ type fixture struct {
 	*namespacetest.Volume
 	t        *testing.T
 	sequence uint64
+	// version is that of apply. 0 selects the latest.
+	version volume.ClusterVersion
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -41,7 +43,7 @@ const (
 // apply returns nil if operation is blocked.
 func (f *fixture) apply(session volume.SessionID, predecessor *metapb.NamespaceResult, operation *metapb.NamespaceOperation) *metapb.NamespaceResult {
 	f.sequence++
-	return f.Apply(namespace.Context{Session: session, Sequence: f.sequence, Predecessor: predecessor}, operation)
+	return f.Apply(namespace.Context{Version: f.version, Session: session, Sequence: f.sequence, Predecessor: predecessor}, operation)
 }
 
 func (f *fixture) write(session volume.SessionID, write *metapb.Write) *metapb.NamespaceResult {

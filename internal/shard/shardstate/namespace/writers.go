@@ -8,9 +8,10 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// A client that dies or is cut off cannot mark the writes that it loses. So it registers in the inode before it
-// accepts a buffered change, and deregisters after their commits. The entry of a fenced session means that the file may
-// be incomplete. Such a file gains no name. If the session only appended, it can take an absent one, so that a log can be rotated.
+// An entry of InodeRecord.Writers with an exclusive token fences the changes of earlier leases; see checkFence.
+//
+// A client of version 3 also has an entry for as long as it buffers changes, and marks their loss through it. Under cluster version 3, a file
+// with the entry of a fenced session gains no name, except an absent one if the entry is append-only. From version 4 on, no entry bars a name.
 
 // maxFencedWriterCount is the number of entries of fenced sessions at which a registration merges them.
 const maxFencedWriterCount = 16
@@ -28,11 +29,18 @@ func (m *mutation) checkWriterFormat(write *metapb.Write) syscall.Errno {
 }
 
 // applyWriterUpdate applies a Write that has only update. It announces no change, because no read returns what it changes.
-func (m *mutation) applyWriterUpdate(file *inodeRecord, update *metapb.WriterUpdate) syscall.Errno {
+func (m *mutation) applyWriterUpdate(file *inodeRecord, update *metapb.WriterUpdate, result *metapb.NamespaceResult) syscall.Errno {
 	if file.fileType() != syscall.S_IFREG {
 		return 0
 	}
-	if update.RequiresCompleteness && (file.HasLostWrites || slices.ContainsFunc(file.Writers, m.isWriterFenced)) {
+	switch {
+	case !update.RequiresCompleteness:
+	case !m.Version.HasOrderedLossMarks():
+		if file.HasLostWrites || slices.ContainsFunc(file.Writers, m.isWriterFenced) {
+			return syscall.EIO
+		}
+	case file.HasLostWrites:
+		result.WriterSessions = file.listWriterSessions()
 		return syscall.EIO
 	}
 	m.updateWriters(file, update)
@@ -109,14 +117,15 @@ func (record *inodeRecord) listBlockingWriters(isReplacing bool) []*metapb.Write
 	return slices.DeleteFunc(slices.Clone(record.Writers), func(writer *metapb.Writer) bool { return writer.IsAppendOnly && !isReplacing })
 }
 
-// checkWriters refuses to give file a name while other sessions may have changes of it. A live session deregisters
-// when the next attempt recalls its write lease, or is fenced. The transaction's own has committed its changes.
+// checkWriters refuses, under cluster version 3, to give file a name while other sessions may have changes of it.
+// A live session deregisters when the next attempt recalls its write lease, or is fenced.
+// The transaction's own has committed its changes.
 func (s *stage) checkWriters(file *inodeRecord) syscall.Errno {
 	writers := file.listBlockingWriters(slices.ContainsFunc(s.steps, func(step *metapb.EntryStep) bool {
 		return step.Inode == uint64(file.id()) && step.ExpectedInode != 0 && step.ExpectedInode != step.Inode
 	}))
 	switch {
-	case s.isResolving:
+	case s.isResolving || s.Version.HasOrderedLossMarks():
 		return 0
 	case slices.ContainsFunc(writers, s.isWriterFenced):
 		return syscall.EIO

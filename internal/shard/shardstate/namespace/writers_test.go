@@ -8,9 +8,10 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// newWriterFixture returns a volume with the files "temporary", which is inode 10, and "file".
+// newWriterFixture returns a volume of cluster version 3 with the files "temporary", which is inode 10, and "file".
 func newWriterFixture(t *testing.T) *fixture {
 	f := newFixture(t)
+	f.version = volume.ClusterVersion3
 	f.requireErrno(0, f.write(other, newCreate(10, "temporary", "partial")))
 	f.requireErrno(0, f.write(other, newCreate(11, "file", "complete")))
 	return f
@@ -86,4 +87,24 @@ func TestExclusiveRegistrationFencesEarlierLeasesUntilItsSessionEnds(t *testing.
 	f.requireErrno(0, f.write(other, newTruncation(6)))
 	f.Fence(writer)
 	f.requireErrno(0, f.write(other, newTruncation(4)))
+}
+
+func TestWritersOfVersion3BarNoNameUnderVersion4(t *testing.T) {
+	f := newWriterFixture(t)
+	f.requireErrno(0, f.updateWriter(writer, nil, &metapb.WriterUpdate{Id: 1, RegisteredToken: 5}))
+	f.requireErrno(0, f.updateWriter(writer+10, nil, &metapb.WriterUpdate{Id: 2, RegisteredToken: 6}))
+	f.Fence(writer)
+	f.requireReplacement(syscall.EIO)
+	f.version = volume.ClusterVersion4
+	f.requireErrno(0, f.updateWriter(other, nil, &metapb.WriterUpdate{Id: 3, RequiresCompleteness: true}))
+	f.requireReplacement(0)
+}
+
+func TestClientOfVersion3MarksItsLossUnderVersion4(t *testing.T) {
+	f := newWriterFixture(t)
+	f.version = volume.ClusterVersion4
+	f.requireErrno(0, f.updateWriter(writer, nil, &metapb.WriterUpdate{Id: 1, RegisteredToken: 5}))
+	f.Fence(writer)
+	f.requireErrno(0, f.updateWriter(writer+10, nil, &metapb.WriterUpdate{Id: 1, HasLostWrites: true, Deregisters: true}))
+	f.requireReplacement(syscall.EIO)
 }
