@@ -38,7 +38,7 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 		rollback.lowestSize = min(rollback.lowestSize, attributes.Size)
 	}
 	if reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink {
-		node.size.noteExtension(reply, byteRange{attributes.Size, attributes.Size}, now)
+		node.size.noteExtension(reply, byteRange{attributes.Size, attributes.Size})
 	} else {
 		node.size.noteSize(attributes.Size)
 	}

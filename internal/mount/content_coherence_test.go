@@ -28,11 +28,13 @@ func TestContentCoherence(t *testing.T) {
 	})
 }
 
-// waitUntilCached waits until the kernel of the west serves path and its content without the daemon.
+// waitUntilCached waits until the kernel of the west serves path and its content without the daemon. An empty file has no pages.
 func waitUntilCached(t *testing.T, cluster *testCluster, path string) {
 	waitUntil(t, path+" is cached", func() bool {
 		before := cluster.countRequests(t, "(lookup|getattr|read)")
-		_, _ = os.ReadFile(path)
+		if status, err := os.Stat(path); err == nil && status.Size() > 0 {
+			_, _ = os.ReadFile(path)
+		}
 		return cluster.countRequests(t, "(lookup|getattr|read)") == before
 	})
 }

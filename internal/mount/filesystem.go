@@ -92,6 +92,7 @@ func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Ino
 	if fileSystem.isRestart {
 		fileSystem.cache.names.expectInheritedRetries()
 	}
+	fileSystem.watchInheritedFiles()
 	close(fileSystem.attached)
 }
 

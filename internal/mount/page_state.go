@@ -18,9 +18,8 @@ const maxRecentFillCount = 256
 // the pages of open files, which are watched, and so does the supervisor when their lease ends.
 //
 // The kernel discards a reply with attributes that overlaps any notification,
-// and would then read with an old size. Files that are changing are therefore
-// opened for direct I/O, where the kernel's size does not limit a read. It still
-// limits sendfile and mappings, so it is raised for every reader.
+// and would then read with an old size. That does not limit a direct read; see [pageCache.usesDirectIOLocked].
+// It still limits sendfile and mappings, so it is raised for every reader.
 type pageState struct {
 	// files holds the open files.
 	files []*openFile
@@ -29,8 +28,8 @@ type pageState struct {
 	readerCount, cachedReaderCount int
 	// sizeUserCount counts the files for which usesKernelSize holds.
 	sizeUserCount int
-	// appenderCount counts the files that are opened with O_APPEND.
-	appenderCount int
+	// writerCount counts the files that are open for writing.
+	writerCount int
 	// sizeSequence counts the appends that left the kernel's size unchecked, for lack of
 	// a reader that it limits. checkedSizeSequence is its value at the last check.
 	sizeSequence, checkedSizeSequence uint64
@@ -89,10 +88,6 @@ func (pages *pageState) isReusable() bool {
 func (pages *pageState) isCurrentUnderLeaseLocked() bool {
 	lease := pages.mapping.lease
 	return pages.isTracked && pages.dropped == nil && lease.coversAllPagesLocked() && !lease.isEvicting
-}
-
-func (pages *pageState) isChanging(now time.Time) bool {
-	return now.Sub(pages.recallTime) < quietTime || pages.appenderCount > 0
 }
 
 // observeVersion notes current attributes, and reports whether readers have older pages. isCurrent says that no page is older.

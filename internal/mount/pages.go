@@ -13,9 +13,6 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// quietTime is how long after a change by another mount a file is opened for direct I/O.
-const quietTime = time.Second
-
 // pageCache keeps the kernel's pages of regular files current. [pageState] makes its decisions.
 type pageCache struct {
 	*cacheCore
@@ -179,8 +176,7 @@ func (cache *pageCache) waitForRecalledPages(drop pageDrop, deadline time.Time) 
 func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *client.Attributes, isCreated bool) uint32 {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	now := time.Now()
-	node := cache.nodes.useNode(file.inode, now)
+	node := cache.nodes.useNode(file.inode, time.Now())
 	node.mode = attributes.Mode
 	pages := &node.pages
 	cache.observeVersionLocked(reply, file.inode, node, attributes)
@@ -204,12 +200,7 @@ func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *clien
 		flags = 0
 	}
 
-	// Direct I/O delivers each write whole, also after fcntl has set O_APPEND, and without a request for security.capability.
-	isWriteOnly := !file.isReadable() || file.isAppender()
-	isChanging := !isLeasedAs(file.inode, attributes) || pages.isChanging(now)
-	// A file that this mount has just created empty is likely a log whose appender comes next.
-	isAboutToChange := attributes.Size == 0 && now.Sub(node.saveTime) < quietTime
-	if isWriteOnly || (isChanging || isAboutToChange || file.isWritable()) && cache.canMapDirectFiles() {
+	if cache.usesDirectIOLocked(file, pages, attributes) {
 		flags |= fuse.FOPEN_DIRECT_IO
 		file.isDirect = true
 	}
@@ -223,12 +214,6 @@ func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *clien
 	}
 	cache.addFileLocked(node, file)
 	return flags
-}
-
-// canMapDirectFiles reports whether the kernel allows shared mappings of files that are opened for direct I/O.
-// Only such a kernel writes back dirty pages before a direct read.
-func (cache *pageCache) canMapDirectFiles() bool {
-	return cache.table.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
 // isMappable reports whether file allows a shared writable mapping.
@@ -280,8 +265,8 @@ func (cache *pageCache) countFileLocked(file *openFile, change int) {
 	if file.isReadable() && !file.isDirect {
 		pages.cachedReaderCount += change
 	}
-	if file.isAppender() {
-		pages.appenderCount += change
+	if file.isWritable() {
+		pages.writerCount += change
 	}
 	if file.usesKernelSize() {
 		pages.sizeUserCount += change

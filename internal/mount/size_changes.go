@@ -133,7 +133,7 @@ func (handler *handler) admitExtension(file *openFile, written byteRange, holdsP
 	cache.sizes.beginRaise(file.inode, file.node, written.end, holdsPageLocks)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	file.node.size.noteExtension(&handler.reply, written, time.Now())
+	file.node.size.noteExtension(&handler.reply, written)
 	file.node.size.endRaise()
 }
 

@@ -170,7 +170,7 @@ func (cache *sizeCache) endLowering(node *node) {
 func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, pages byteRange, end uint64) bool {
 	state := &node.size
 	cache.mu.Lock()
-	pending := state.getExtensionBeyond(end, time.Now())
+	pending := state.getExtensionBeyond(end)
 	cache.mu.Unlock()
 	if pending == nil {
 		return true
@@ -190,7 +190,7 @@ func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, p
 	mayBlockCaller := func(other byteRange) bool { return other.overlaps(written) && other.start > pages.start }
 	for activeTime := time.Now(); !wait.UntilClosed(locked, blockedNotificationTimeout); {
 		cache.mu.Lock()
-		isPending, isBlockedElsewhere := state.getExtensionBeyond(end, time.Now()) == pending, slices.ContainsFunc(state.fills, mayBlockCaller)
+		isPending, isBlockedElsewhere := state.getExtensionBeyond(end) == pending, slices.ContainsFunc(state.fills, mayBlockCaller)
 		cache.mu.Unlock()
 		if !isPending || pages.end-pages.start > pageSize {
 			return !isPending
@@ -222,7 +222,7 @@ func (cache *sizeCache) lowerSize(target supervisor.Target, node *node, end uint
 func (cache *sizeCache) checkSize(target supervisor.Target, node *node, end uint64) error {
 	cache.metrics.countNotification("size_check")
 	cache.mu.Lock()
-	check := node.size.beginCheck(end, time.Now())
+	check := node.size.beginCheck(end)
 	cache.mu.Unlock()
 	// The kernel then discards every earlier reply with a larger size.
 	_ = cache.kernel.InvalidateAttributes(target.NodeID)

@@ -3,7 +3,6 @@ package mount
 import (
 	"math"
 	"sync/atomic"
-	"time"
 )
 
 // unknownSize is the upper bound of a size that an earlier daemon may have set.
@@ -40,7 +39,6 @@ type extension struct {
 	// written ends at the new size. Linux 7.3 drops its pages before it raises the size, and 6.1 does not.
 	written   byteRange
 	threadID  uint32
-	replyTime time.Time
 	// isAnswered is set once the reply has been written.
 	isAnswered atomic.Bool
 }
@@ -69,9 +67,9 @@ func (order *sizeOrder) noteSize(size uint64) {
 }
 
 // noteExtension is noteSize for a reply that is an extension.
-func (order *sizeOrder) noteExtension(reply *reply, written byteRange, now time.Time) {
+func (order *sizeOrder) noteExtension(reply *reply, written byteRange) {
 	order.noteSize(written.end)
-	order.extension = &extension{written: written, threadID: reply.threadID, replyTime: now}
+	order.extension = &extension{written: written, threadID: reply.threadID}
 	reply.extension = order.extension
 }
 
@@ -81,8 +79,9 @@ func (order *sizeOrder) noteLostAppends() {
 }
 
 // getExtensionBeyond returns the extension that may have yet to raise the size beyond end, or nil.
-func (order *sizeOrder) getExtensionBeyond(end uint64, now time.Time) *extension {
-	if latest := order.extension; latest != nil && latest.written.end > end && now.Sub(latest.replyTime) < retentionTime {
+// It never expires, because its caller can stall for any time.
+func (order *sizeOrder) getExtensionBeyond(end uint64) *extension {
+	if latest := order.extension; latest != nil && latest.written.end > end {
 		return latest
 	}
 	return nil
@@ -133,8 +132,8 @@ type sizeCheck struct {
 	hasExtension bool
 }
 
-func (order *sizeOrder) beginCheck(end uint64, now time.Time) sizeCheck {
-	return sizeCheck{end, order.sequence, order.getExtensionBeyond(end, now) != nil}
+func (order *sizeOrder) beginCheck(end uint64) sizeCheck {
+	return sizeCheck{end, order.sequence, order.getExtensionBeyond(end) != nil}
 }
 
 // confirmCheck notes that the size was within check.end. It reports false if a raise has begun since beginCheck.

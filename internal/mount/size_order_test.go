@@ -2,7 +2,6 @@ package mount
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -31,9 +30,8 @@ func TestPaddingLastsUntilTheLatestDropHasCompleted(t *testing.T) {
 }
 
 func TestCheckLowersTheUpperBoundOnlyIfNothingCanRaiseTheSize(t *testing.T) {
-	now := time.Now()
 	ignore := func(*sizeOrder) {}
-	extend := func(order *sizeOrder) { order.noteExtension(&reply{}, byteRange{500, 600}, now) }
+	extend := func(order *sizeOrder) { order.noteExtension(&reply{}, byteRange{500, 600}) }
 	for name, test := range map[string]struct {
 		before, during          func(*sizeOrder)
 		isConfirmed, isAdmitted bool
@@ -49,7 +47,7 @@ func TestCheckLowersTheUpperBoundOnlyIfNothingCanRaiseTheSize(t *testing.T) {
 		order.noteSize(500)
 		test.before(&order)
 		order.beginLowering(100)
-		check := order.beginCheck(100, now)
+		check := order.beginCheck(100)
 		test.during(&order)
 		assert.Equal(t, test.isConfirmed, order.confirmCheck(check), name)
 		assert.Equal(t, test.isAdmitted, order.admitShortFill(100), name)

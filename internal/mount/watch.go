@@ -23,15 +23,24 @@ const maxWatchTime = time.Second
 func (observer observer) Invalidate(invalidation client.Invalidation) {
 	deadline := time.Now().Add(maxWatchTime)
 	observer.kernelCache.Invalidate(invalidation)
+	inodes := slices.DeleteFunc(slices.Clone(invalidation.Inodes), func(inode client.Inode) bool { return !observer.pages.isWatchStarted(inode) })
+	observer.watchFiles(inodes, deadline)
+}
+
+// watchInheritedFiles precedes the first reply of a daemon, after which sendfile and mappings must not end at an older size.
+func (fileSystem *fileSystem) watchInheritedFiles() {
+	fileSystem.watchFiles(fileSystem.cache.pages.getUnwatchedFiles(), time.Now().Add(maxWatchTime))
+}
+
+// watchFiles runs watchFile for each of inodes, in parallel.
+func (fileSystem *fileSystem) watchFiles(inodes []client.Inode, deadline time.Time) {
 	var group errgroup.Group
 	group.SetLimit(maxParallelRenewals)
-	for _, inode := range invalidation.Inodes {
-		if observer.pages.isWatchStarted(inode) {
-			group.Go(func() error {
-				observer.watchFile(context.Background(), inode, deadline)
-				return nil
-			})
-		}
+	for _, inode := range inodes {
+		group.Go(func() error {
+			fileSystem.watchFile(context.Background(), inode, deadline)
+			return nil
+		})
 	}
 	_ = group.Wait()
 }

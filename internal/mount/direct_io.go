@@ -1,0 +1,35 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+)
+
+// quietTime is how long after a change by another mount a file is opened for direct I/O.
+const quietTime = time.Second
+
+// usesDirectIOLocked decides the I/O mode of file, which is fixed from its open on.
+//
+// With direct I/O one reply decides both the bytes and the length of a read. filemap_read instead takes a page and the size
+// at two moments, so a reader that is preempted between them while the file grows copies the zeros that pad the last page.
+// Only files whose size is not expected to change are therefore read through the page cache.
+//
+// Direct I/O also delivers each write whole, and without a request for security.capability.
+func (cache *pageCache) usesDirectIOLocked(file *openFile, pages *pageState, attributes *client.Attributes) bool {
+	if !file.isReadable() || file.isAppender() {
+		return true
+	}
+	mayBeResized := attributes.Size == 0 || file.isWritable() || pages.writerCount > 0
+	isChanging := !isLeasedAs(file.inode, attributes) || time.Since(pages.recallTime) < quietTime
+	// Otherwise fuse_file_mmap would refuse MAP_SHARED.
+	return (mayBeResized || isChanging) && cache.canMapDirectFiles()
+}
+
+// canMapDirectFiles reports whether the kernel allows shared mappings of files that are opened for direct I/O.
+// Only such a kernel writes back dirty pages before a direct read.
+func (cache *pageCache) canMapDirectFiles() bool {
+	return cache.table.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}
