@@ -124,6 +124,7 @@ func newRootCommand() *cobra.Command {
 		command.GroupID = entry.group
 		root.AddCommand(command)
 		markUsageErrors(command)
+		wrapIntegerFlags(command)
 	}
 	return root
 }

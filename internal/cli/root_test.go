@@ -46,6 +46,7 @@ func TestInvalidInputNamesTheCause(t *testing.T) {
 		"init --node east=a":                               "names 1 regions",
 		"init --node east":                                 "expected REGION=HOST[:PORT]",
 		"init --dir a" + nodes:                             "is not empty",
+		"init --shards 016" + nodes:                        "the leading zero is ambiguous: write 16, or 14",
 		"init --shards 0" + nodes:                          "shards is 0",
 		"init --http-listen 7401" + nodes:                  `http_listen is "7401"`,
 		"dev up --rtt east-asia=1ms":                       `unknown link "east-asia"`,

@@ -56,11 +56,16 @@ func TestEquivalentFilesGiveTheSameResult(t *testing.T) {
 	expected, err := loadEditedNode(t, directory, strings.Clone)
 	require.NoError(t, err)
 	for name, edit := range map[string]func(string) string{
-		"CRLF":             strings.NewReplacer("\n", "\r\n").Replace,
-		"blank lines":      strings.NewReplacer("\n", "  \n\n").Replace,
-		"unit case":        strings.NewReplacer("2 GiB", "2gib").Replace,
-		"byte order mark":  func(text string) string { return "\ufeff" + text },
-		"document markers": func(text string) string { return "---\n" + text + "---\n" },
+		"CRLF":                         strings.NewReplacer("\n", "\r\n").Replace,
+		"blank lines":                  strings.NewReplacer("\n", "  \n\n").Replace,
+		"unit case":                    strings.NewReplacer("2 GiB", "2gib").Replace,
+		"quoted numbers":               strings.NewReplacer("id: 2", `id: "2"`, "shards: 16", "shards: '16'", "version: 1", `version: "1"`).Replace,
+		"unambiguous numbers":          strings.NewReplacer("id: 2", "id: 002", "256", "0x100").Replace,
+		"disabled addresses":           strings.NewReplacer("capacity:", "http_listen: off\nproxy: None\ncapacity:").Replace,
+		"merge keys":                   strings.NewReplacer("- {id: 1", "- &first {id: '1'", "{id: 3,", "{<<: *first, id: 3,").Replace,
+		"no-break space before a unit": strings.NewReplacer("2 GiB", "2\u00a0GiB # \u00a0").Replace,
+		"byte order mark":              func(text string) string { return "\ufeff" + text },
+		"document markers":             func(text string) string { return "---\n" + text + "---\n" },
 	} {
 		actual, err := loadEditedNode(t, directory, edit)
 		require.NoError(t, err, name)
@@ -74,6 +79,22 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 		{"shards: 16", "shards: 129", "shards is 129: expected 1 to 128"},
 		{"shards: 16", "shard: 16", "line 4: field shard not found"},
 		{"shards: 16", "shards: 16\nshards: 8", `"shards" already defined`},
+		{"shards: 16", "shards: 016", `line 4: shards is "016": the leading zero is ambiguous: write 16, or 14`},
+		{"{id: 3", "{id: 010", `line 9: id is "010": the leading zero is ambiguous`},
+		{"{id: 3", "{<<: {id: 010}", `line 9: id is "010": the leading zero is ambiguous`},
+		{"{id: 3", "&self {<<: *self, id: 3", "contains itself"},
+		{"{id: 3", "{port: 1, id: 3", "line 9: field port not found: expected one of address, id, name, region"},
+		{"groups: 256", "groups: 1.024", `line 5: placement_groups is "1.024": expected a whole number`},
+		{"groups: 256", "groups: 1,024", `line 5: placement_groups is "1,024": expected a whole number`},
+		{"2 GiB", "2.000", `invalid size "2.000": a decimal point needs a unit`},
+		{"directory: data", "directory: ~/kivo", `path "~/kivo" contains "~", which is not expanded`},
+		{"directory: data", "directory: $STATE_DIRECTORY", `contains "$STATE_DIRECTORY", which is not expanded`},
+		{"/etc/kivo/ca.crt", "/home/${USER}/ca.crt", `contains "${USER}", which is not expanded`},
+		{"  key:", "\tkey:", "line 9 is indented with a tab"},
+		{"  key:", "\u00a0\u00a0key:", "line 9 has U+00A0, a no-break space"},
+		{"directory: data", "directory:\u00a0data", "line 10 has U+00A0, a no-break space"},
+		{"directory: data", "directory: data\u200b", `line 10: data_directory is "data\u200b": remove the invisible character`},
+		{"capacity:", "listen: off\ncapacity:", `listen is "off"`},
 		{"west, europe]", "west]", "expected exactly 3"},
 		{"west, europe]", "west, west]", `lists "west" twice`},
 		{"{id: 3", "{id: 1", "id 1 is already used"},
@@ -94,6 +115,14 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 		_, err := loadEditedNode(t, t.TempDir(), strings.NewReplacer(test.original, test.replacement).Replace)
 		require.ErrorContains(t, err, test.expected)
 	}
+}
+
+func TestExistingPathWithShellSyntaxIsLiteral(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.MkdirAll(directory+"/~/kivo", 0o700))
+	node, err := loadEditedNode(t, directory, strings.NewReplacer("directory: data", "directory: ~/kivo").Replace)
+	require.NoError(t, err)
+	require.Equal(t, directory+"/~/kivo", node.DataDirectory)
 }
 
 func TestFingerprintIgnoresOnlyAddressesAndNodeOrder(t *testing.T) {

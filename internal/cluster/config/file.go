@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,12 +27,17 @@ const MaxFileSize = 1 << 20
 // ByteSize is a number of bytes, written in YAML and flags as 4096, 512MiB or 2 TB.
 type ByteSize int64
 
+var fractionalBytesPattern = regexp.MustCompile(`\.[0-9]*\s*[Bb]?\s*$`)
+
 // Set parses text. Together with String and Type it makes ByteSize a flag value.
 func (size *ByteSize) Set(text string) error {
 	value, err := humanize.ParseBytes(text)
 	// ParseBytes would read the decimal comma of "1,5 GiB" as a thousands separator.
 	if err != nil || value > math.MaxInt64 || strings.Contains(text, ",") {
 		return fmt.Errorf("invalid size %q: expected a number without commas and an optional unit, such as 512MiB or 1.5TB", text)
+	}
+	if fractionalBytesPattern.MatchString(text) {
+		return fmt.Errorf("invalid size %q: a decimal point needs a unit, as in 1.5TB; write bytes without a thousands separator", text)
 	}
 	*size = ByteSize(value)
 	return nil
@@ -105,25 +111,6 @@ func checkKind(kind string, content []byte) error {
 	return nil
 }
 
-// decodeDocument rejects unknown and repeated keys, and a second document.
-func decodeDocument(content []byte, target any) error {
-	if len(content) > MaxFileSize {
-		return fmt.Errorf("file exceeds the limit of %d bytes", MaxFileSize)
-	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
-		return errors.New("file is empty")
-	} else if err != nil {
-		return err
-	}
-	var extra any
-	if err := decoder.Decode(&extra); extra != nil || (err != nil && !errors.Is(err, io.EOF)) {
-		return errors.New("file contains more than one YAML document")
-	}
-	return nil
-}
-
 func annotateError(kind, path string, err error) error {
 	if err == nil {
 		return nil
@@ -132,17 +119,32 @@ func annotateError(kind, path string, err error) error {
 }
 
 // resolvePaths makes each relative path relative to the directory of configurationPath.
+// It refuses a path that was written for a shell, unless a file has that literal name.
 func resolvePaths(configurationPath string, paths ...*string) error {
 	directory, err := filepath.Abs(filepath.Dir(configurationPath))
 	if err != nil {
 		return err
 	}
 	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(directory, *path)
+		written := *path
+		if written != "" && !filepath.IsAbs(written) {
+			*path = filepath.Join(directory, written)
+		}
+		if match := expansionPattern.FindString(written); match != "" {
+			if _, err := os.Lstat(*path); err != nil {
+				return fmt.Errorf("path %q contains %q, which is not expanded: write the full path", written, match)
+			}
 		}
 	}
 	return nil
+}
+
+// expansionPattern matches what a shell would replace with a home directory or the value of a variable.
+var expansionPattern = regexp.MustCompile(`^~|\$[{(]?[A-Za-z_]\w*[})]?`)
+
+// isDisabled reports whether the value of an optional address is one of the words for its absence.
+func isDisabled(address string) bool {
+	return slices.Contains([]string{"", "off", "none", "false"}, strings.ToLower(address))
 }
 
 var namePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9.-]{0,61}[a-z0-9])?$`)

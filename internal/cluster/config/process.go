@@ -92,6 +92,9 @@ func (node *Node) complete(path string) error {
 	if err := node.load(path); err != nil {
 		return err
 	}
+	if isDisabled(node.HTTPListen) {
+		node.HTTPListen = ""
+	}
 	node.Listen = cmp.Or(node.Listen, node.Address)
 	node.CacheSize = cmp.Or(node.CacheSize, DefaultCacheSize)
 	node.RepairRate = cmp.Or(node.RepairRate, DefaultRepairRate)
@@ -129,7 +132,9 @@ func (connection *Connection) load(path string) error {
 		requireValue("tls.key", files.Key),
 		resolvePaths(path, &connection.ClusterFile, &files.CA, &files.Certificate, &files.Key),
 	)
-	if err == nil && connection.Proxy != "" {
+	if isDisabled(connection.Proxy) {
+		connection.Proxy = ""
+	} else if err == nil {
 		err = validateDialAddress("proxy", connection.Proxy)
 	}
 	if err == nil {
