@@ -1,15 +1,20 @@
-# Prometheus alert rules. Nodes are expected in the scrape job "kivo-node".
+# Prometheus alert rules.
 groups:
   - name: kivo
     rules:
+      # A node is a target that has exported a node's metric, whatever its job. Its labels identify one that has never answered.
+      - record: kivo:node_up
+        expr: >-
+          up{job="kivo-node"} or up{app_kubernetes_io_name="kivo", app_kubernetes_io_component="server"}
+          or (up and last_over_time(kivo_raft_leaderless_groups[7d]))
       - alert: KivoNodeDown
-        expr: up{job="kivo-node"} == 0
+        expr: kivo:node_up == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: A node is down. Its shards and chunks have two copies until it returns or is replaced.
       - alert: KivoNodeRestarting
-        expr: changes(process_start_time_seconds{job="kivo-node"}[10m]) >= 3
+        expr: changes(process_start_time_seconds[10m]) >= 3 and kivo:node_up
         labels: {severity: warning}
         annotations:
           summary: A node has restarted at least three times within 10 minutes. Check its log.
@@ -61,8 +66,10 @@ groups:
         annotations:
           summary: Chunks of files have no reachable copy. kivo fsck lists them.
       - alert: KivoReplicaDiverged
-        # increase() misses a count from before the first scrape.
-        expr: increase(kivo_raft_checksum_mismatches_total[1h]) > 0 or (kivo_raft_checksum_mismatches_total > 0 unless kivo_raft_checksum_mismatches_total offset 1h)
+        # increase() misses a count from before the first scrape or during a gap. A plain offset finds nothing at a failed scrape.
+        expr: >-
+          increase(kivo_raft_checksum_mismatches_total[1h]) > 0 or last_over_time(kivo_raft_checksum_mismatches_total[1h]) >
+          (last_over_time(kivo_raft_checksum_mismatches_total[7d] offset 1h) or 0 * last_over_time(kivo_raft_checksum_mismatches_total[1h]))
         labels: {severity: critical}
         annotations:
           summary: The replicas of a shard had different checksums. Check the disks and memory.
@@ -96,8 +103,10 @@ groups:
         annotations:
           summary: A node's certificate expires within 30 days. Run kivo cert renew.
       - alert: KivoCloseFailed
-        # increase() misses a count from before the first scrape.
-        expr: increase(kivo_mount_failed_closes_total[15m]) > 0 or (kivo_mount_failed_closes_total > 0 unless kivo_mount_failed_closes_total offset 15m)
+        # increase() misses a count from before the first scrape or during a gap. A plain offset finds nothing at a failed scrape.
+        expr: >-
+          increase(kivo_mount_failed_closes_total[15m]) > 0 or last_over_time(kivo_mount_failed_closes_total[15m]) >
+          (last_over_time(kivo_mount_failed_closes_total[7d] offset 15m) or 0 * last_over_time(kivo_mount_failed_closes_total[15m]))
         labels: {severity: critical}
         annotations:
           summary: A close failed, so a file was not saved. Shells ignore this error; the mount's log names the inode and the process.
