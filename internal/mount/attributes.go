@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -146,7 +147,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	}
 	if change == (client.AttributeChange{}) {
 		// The kernel sends no fields for a chown to the user and group -1, and also before some writes.
-		if input.Valid != 0 || !readSystemCall(input.Pid).isChown() {
+		if input.Valid != 0 || !threadinfo.ReadSystemCall(input.Pid).IsChown() {
 			return handler.getAttributes(handler.ctx, inode)
 		}
 		if err := handler.addEmptyChown(inode, &change); err != nil {
@@ -154,7 +155,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 		}
 	}
 	// The request names no descriptor, except for a truncation.
-	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.pages.hasUnsavedWrites(inode) && readSystemCall(input.Pid).isDescriptorChange()
+	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.pages.hasUnsavedWrites(inode) && threadinfo.ReadSystemCall(input.Pid).IsDescriptorChange()
 	return handler.inodes.SetAttributes(handler.getChangeContext(input, inode), handler.aliases.getInode(inode), change)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 const (
@@ -53,7 +54,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		table:          table,
 		metrics:        metrics,
 		ownUID:         uint32(os.Geteuid()),
-		readScheduling: readSchedulingState,
+		readScheduling: threadinfo.ReadSchedulingState,
 		getPath:        func(client.Inode) string { return "" },
 		recalls:        recallLog{seed: maphash.MakeSeed()},
 		nodes:          nodeTable{make(map[client.Inode]*node), make(map[client.Inode]retiredNode)},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // kernelNotifier is implemented by [supervisor.Link].
@@ -42,7 +43,7 @@ type cacheCore struct {
 	// root is the inode of node 1.
 	root           atomic.Uint64
 	ownUID         uint32
-	readScheduling func(threadID uint32) schedulingState
+	readScheduling func(threadID uint32) threadinfo.SchedulingState
 	// getPath returns the path of a node from the root of the mount, or "".
 	getPath func(identity client.Inode) string
 	// reloadCount counts the reloads of permissions in progress.

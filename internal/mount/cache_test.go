@@ -16,6 +16,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -151,7 +152,7 @@ func runCacheTest(t *testing.T, test func(*testing.T, *cacheFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		kernel, table := &fakeKernel{}, newTestTable(t)
 		cache := newKernelCache(kernel, table, newMetrics(prometheus.NewRegistry()))
-		cache.readScheduling = func(uint32) schedulingState { return schedulingState{} }
+		cache.readScheduling = func(uint32) threadinfo.SchedulingState { return threadinfo.SchedulingState{} }
 		test(t, &cacheFixture{cache, t, kernel, newFileTable(table)})
 		synctest.Wait()
 	})

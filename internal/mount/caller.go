@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // overridingCapabilities let a thread pass a permission check that its user fails.
@@ -47,15 +48,15 @@ const (
 )
 
 func (handler *handler) readCaller(header *fuse.InHeader, names []client.Name) (client.Caller, callerClass) {
-	status := readThreadStatus(header.Pid)
+	status := threadinfo.ReadStatus(header.Pid)
 	caller := client.Caller{UID: header.Uid, Groups: append(handler.getVolumeGroups(header.Pid, status), header.Gid)}
-	capabilities, err := status.getCapabilities()
+	capabilities, err := status.GetCapabilities()
 	switch {
 	case err != nil:
 		return caller, callerHidden
 	case capabilities&overridingCapabilities == 0:
 		return caller, callerRestricted
-	case hasOwnIDMaps(header.Pid):
+	case threadinfo.HasOwnIDMaps(header.Pid):
 		return client.Caller{}, callerUnrestricted
 	}
 	seen := []client.Inode{handler.getInode(header.NodeId)}
@@ -71,16 +72,16 @@ func isUnrestrictedRoot(uid, threadID uint32) bool {
 	if uid != 0 {
 		return false
 	}
-	capabilities, _ := readThreadStatus(threadID).getCapabilities()
-	return capabilities&overridingCapabilities == overridingCapabilities && hasOwnIDMaps(threadID)
+	capabilities, _ := threadinfo.ReadStatus(threadID).GetCapabilities()
+	return capabilities&overridingCapabilities == overridingCapabilities && threadinfo.HasOwnIDMaps(threadID)
 }
 
 // selectMappedInodes keeps the inodes whose current owner and group are mapped in the user namespace of threadID.
 // The thread's capabilities apply to no others, as in capable_wrt_inode_uidgid.
 func (handler *handler) selectMappedInodes(threadID uint32, inodes []client.Inode) []client.Inode {
-	users, groups := readIDMap(threadID, "uid_map"), readIDMap(threadID, "gid_map")
-	isMapped := func(mapping idMap, id uint32) bool {
-		return mapping.translate(id) != unknownID || handler.options.AllowsIDMapping && mapping.hasInsideID(id)
+	users, groups := threadinfo.ReadIDMap(threadID, "uid_map"), threadinfo.ReadIDMap(threadID, "gid_map")
+	isMapped := func(mapping threadinfo.IDMap, id uint32) bool {
+		return mapping.Translate(id) != threadinfo.UnknownID || handler.options.AllowsIDMapping && mapping.HasInsideID(id)
 	}
 	return slices.DeleteFunc(inodes, func(inode client.Inode) bool {
 		if inode == 0 {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -14,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // PHP's move_uploaded_file and Python's shutil.move copy a file after any error of its rename, and so would replace
@@ -33,7 +33,7 @@ var errCopyRefused = fmt.Errorf("the file has lost writes, and the process may b
 
 // linkRefusal is a rename or link that has failed. If the inode of its source is unknown, that is 0 and name is set.
 type linkRefusal struct {
-	process processIdentity
+	process threadinfo.ProcessIdentity
 	inode   client.Inode
 	name    client.Name
 }
@@ -51,41 +51,13 @@ type linkRefusals struct {
 	states map[linkRefusal]refusalState
 }
 
-// processIdentity distinguishes the processes that have had one ID. startTicks is 0 if /proc does not show the process.
-type processIdentity struct {
-	id         uint32
-	startTicks uint64
-}
-
-// readProcessIdentity falls back to threadID if /proc does not show the thread.
-func readProcessIdentity(threadID uint32) processIdentity {
-	process := processIdentity{id: threadID}
-	if id, err := strconv.ParseUint(readThreadStatus(threadID).getField("Tgid"), 10, 32); err == nil {
-		process.id = uint32(id)
-	}
-	if stat, err := readThreadStat(process.id); err == nil {
-		process.startTicks = stat.Starttime
-	}
-	return process
-}
-
-// mayEqual is false only if the processes are known to differ.
-func (process processIdentity) mayEqual(other processIdentity) bool {
-	return process.id == other.id && (process.startTicks == other.startTicks || process.startTicks == 0 || other.startTicks == 0)
-}
-
-// hasExited is false if that is unknown, as for a caller without a process ID.
-func (process processIdentity) hasExited() bool {
-	return process.id != 0 && errors.Is(syscall.Kill(int(process.id), 0), syscall.ESRCH)
-}
-
 // recordRefusal precedes the reply to a rename or link of inode, or of name if inode is 0.
 func (handler *handler) recordRefusal(threadID uint32, inode client.Inode, name client.Name, err error) {
 	files, errno := client.ListIncompleteFiles(err), client.GetErrno(err)
 	if err == nil || len(files) == 0 && errno != syscall.EIO && errno != syscall.ENOSPC && !handler.inodes.HasUnsyncedLoss(inode) {
 		return
 	}
-	process, added := readProcessIdentity(threadID), make(map[linkRefusal]refusalState)
+	process, added := threadinfo.ReadProcessIdentity(threadID), make(map[linkRefusal]refusalState)
 	switch {
 	case len(files) > 0:
 		lossEnds := handler.listLossEnds()
@@ -102,7 +74,7 @@ func (handler *handler) recordRefusal(threadID uint32, inode client.Inode, name 
 
 // exclusiveCreator is the process that has created a file with O_EXCL, and its latest descriptor that counts as the creating one.
 type exclusiveCreator struct {
-	process processIdentity
+	process threadinfo.ProcessIdentity
 	file    *openFile
 	expiry  time.Time
 }
@@ -119,7 +91,7 @@ func (creator *exclusiveCreator) expectsReopen(now time.Time) bool {
 
 // recentCreator is an exclusiveCreator with a process ID. It outlasts the changes of the file, and its node.
 type recentCreator struct {
-	process processIdentity
+	process threadinfo.ProcessIdentity
 	expiry  time.Time
 }
 
@@ -131,16 +103,16 @@ func newCreatorCache() *lru.Cache[client.Inode, recentCreator] {
 
 // findCreator returns the process whose open of file counts as creating. Callers without a process ID are all equal,
 // so theirs counts only before the first change.
-func (handler *handler) findCreator(file *openFile) (_ processIdentity, isFound bool) {
+func (handler *handler) findCreator(file *openFile) (_ threadinfo.ProcessIdentity, isFound bool) {
 	if !file.isWritable() {
-		return processIdentity{}, false
+		return threadinfo.ProcessIdentity{}, false
 	}
 	if recent, isRecent := handler.recentCreators.Peek(handler.getFileInode(file)); isRecent && time.Now().Before(recent.expiry) {
 		return recent.process, true
 	}
 	previous := file.node.creator.Load()
 	if !previous.expectsReopen(time.Now()) {
-		return processIdentity{}, false
+		return threadinfo.ProcessIdentity{}, false
 	}
 	return previous.process, true
 }
@@ -152,16 +124,16 @@ func (handler *handler) recordCreator(file *openFile, isExclusiveCreate bool) {
 	if !isExclusiveCreate && !isReopen {
 		return
 	}
-	creator, expiry := readProcessIdentity(handler.reply.threadID), time.Now().Add(copyFallbackTime)
-	if !isExclusiveCreate && !creator.mayEqual(previous) {
+	creator, expiry := threadinfo.ReadProcessIdentity(handler.reply.threadID), time.Now().Add(copyFallbackTime)
+	if !isExclusiveCreate && !creator.MayEqual(previous) {
 		return
 	}
-	if creator.id != 0 {
+	if creator.Id != 0 {
 		handler.recentCreators.Add(handler.getFileInode(file), recentCreator{creator, expiry})
 	}
 	file.node.creator.Store(&exclusiveCreator{creator, file, expiry})
-	file.slot.CreatorID.Store(creator.id)
-	file.slot.CreatorStartTicks.Store(creator.startTicks)
+	file.slot.CreatorID.Store(creator.Id)
+	file.slot.CreatorStartTicks.Store(creator.StartTicks)
 	file.slot.IsExclusiveCreator.Store(true)
 }
 
@@ -170,10 +142,10 @@ func (handler *handler) recordCreatorRefusal(threadID uint32, inode client.Inode
 	if !handler.inodes.HasUnsyncedLoss(inode) {
 		return
 	}
-	process := readProcessIdentity(threadID)
+	process := threadinfo.ReadProcessIdentity(threadID)
 	for _, file := range handler.files.getDirtyFiles() {
-		creator := processIdentity{file.slot.CreatorID.Load(), file.slot.CreatorStartTicks.Load()}
-		if file.slot.IsExclusiveCreator.Load() && handler.getFileInode(file) == inode && creator.mayEqual(process) {
+		creator := threadinfo.ProcessIdentity{Id: file.slot.CreatorID.Load(), StartTicks: file.slot.CreatorStartTicks.Load()}
+		if file.slot.IsExclusiveCreator.Load() && handler.getFileInode(file) == inode && creator.MayEqual(process) {
 			handler.refusals.addRefusals(map[linkRefusal]refusalState{{process: process, inode: inode}: {time.Now(), unknownEnd}})
 			file.mu.Lock()
 			if !file.isSlotFreed {
@@ -190,7 +162,7 @@ func (refusals *linkRefusals) addRefusals(added map[linkRefusal]refusalState) {
 	if refusals.states == nil {
 		refusals.states = make(map[linkRefusal]refusalState)
 	}
-	maps.DeleteFunc(refusals.states, func(refusal linkRefusal, _ refusalState) bool { return refusal.process.hasExited() })
+	maps.DeleteFunc(refusals.states, func(refusal linkRefusal, _ refusalState) bool { return refusal.process.HasExited() })
 	for refusal, state := range added {
 		refusals.states[refusal] = refusalState{state.startTime, max(state.lossEnd, refusals.states[refusal].lossEnd)}
 	}
@@ -200,14 +172,14 @@ func (refusals *linkRefusals) addRefusals(added map[linkRefusal]refusalState) {
 func (refusals *linkRefusals) findRefusal(threadID uint32, inode client.Inode) (isRefused bool, names []client.Name) {
 	refusals.mu.Lock()
 	defer refusals.mu.Unlock()
-	getProcess := sync.OnceValue(func() processIdentity { return readProcessIdentity(threadID) })
+	getProcess := sync.OnceValue(func() threadinfo.ProcessIdentity { return threadinfo.ReadProcessIdentity(threadID) })
 	for refusal, state := range refusals.states {
 		switch {
 		case !state.startTime.IsZero() && time.Since(state.startTime) > copyFallbackTime:
 			delete(refusals.states, refusal)
-		case refusal.inode == 0 && refusal.process.mayEqual(getProcess()):
+		case refusal.inode == 0 && refusal.process.MayEqual(getProcess()):
 			names = append(names, refusal.name)
-		case refusal.inode == inode && refusal.process.mayEqual(getProcess()):
+		case refusal.inode == inode && refusal.process.MayEqual(getProcess()):
 			refusals.states[refusal] = refusalState{cmp.Or(state.startTime, time.Now()), state.lossEnd}
 			return true, nil
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -35,20 +36,20 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	if _, isClaimed := tree.claimPosition(directory, name); isClaimed {
 		return directory, nil
 	}
-	call := readSystemCall(threadID)
-	if call.isKnown && newNameStack.MatchString(readThreadFile(threadID, "stack")) {
+	call := threadinfo.ReadSystemCall(threadID)
+	if call.IsKnown && newNameStack.MatchString(threadinfo.ReadStack(threadID)) {
 		// The kernel would not repeat this call after a failed move, and any node would make it fail with EEXIST.
 		return 0, syscall.EEXIST
 	}
 	// This precedes isRevalidation, whose notification can keep waiting for the lock.
-	mayMove := !call.mayBeRename() || !call.isKnown && (isSupervisorThread(threadID) || handler.excludesRenames(name.Directory))
+	mayMove := !call.MayBeRename() || !call.IsKnown && (isSupervisorThread(threadID) || handler.excludesRenames(name.Directory))
 	if handler.isRevalidation(name) {
 		// A revalidation moves nothing. If the entry has another node, a second lookup follows.
 		tree.countRevalidation(directory)
 		handler.confirmMove(directory, name)
 		return directory, nil
 	}
-	request := moveRequest{directory: directory, root: client.Inode(handler.cache.root.Load()), name: name, threadID: threadID, mayBeRename: call.mayBeRename()}
+	request := moveRequest{directory: directory, root: client.Inode(handler.cache.root.Load()), name: name, threadID: threadID, mayBeRename: call.MayBeRename()}
 	if mayMove && handler.cache.names.canExpireEntries() && tree.beginMove(request) {
 		if request.mayBeRename {
 			handler.cache.names.noteSpentRetry(threadID)
@@ -61,7 +62,7 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		return directory, nil
 	}
 	// Callers other than a rename keep their alias, because a change invalidates working directories and mounts in it.
-	return handler.aliases.addAlias(alias{inode: directory, name: name, fileType: syscall.S_IFDIR, isSingleUse: call.isKnown && call.mayBeRename()})
+	return handler.aliases.addAlias(alias{inode: directory, name: name, fileType: syscall.S_IFDIR, isSingleUse: call.IsKnown && call.MayBeRename()})
 }
 
 // checkOtherNodes precedes the open of a directory through identity. The kernel keeps the flock of a directory per node and sends no

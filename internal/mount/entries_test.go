@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 func TestPresentNameIsOnlyExpiredAndOnlyAfterItsReply(t *testing.T) {
@@ -17,11 +18,11 @@ func TestPresentNameIsOnlyExpiredAndOnlyAfterItsReply(t *testing.T) {
 	for _, mode := range []uint32{syscall.S_IFDIR, syscall.S_IFREG} {
 		for _, test := range []struct {
 			threadID uint32
-			state    schedulingState
+			state    threadinfo.SchedulingState
 			expected time.Duration
-		}{{1, schedulingState{}, writeDelay}, {1, schedulingState{isHidden: true}, replySlack}, {0, schedulingState{}, replySlack}} {
+		}{{1, threadinfo.SchedulingState{}, writeDelay}, {1, threadinfo.SchedulingState{IsHidden: true}, replySlack}, {0, threadinfo.SchedulingState{}, replySlack}} {
 			runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
-				fixture.readScheduling = func(uint32) schedulingState { return test.state }
+				fixture.readScheduling = func(uint32) threadinfo.SchedulingState { return test.state }
 				lookup := fixture.newReply()
 				lookup.threadID = test.threadID
 				require.NotZero(t, fixture.names.grantEntry(lookup, testName, newLeasedEntry(mode, 1)))

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
 )
@@ -94,7 +95,7 @@ func inferPrivileges(caller *client.Caller, checks []passedCheck) {
 // mayLackCapability reports whether the capability that explains check may not apply to the inode any more. One from a user namespace
 // applies only to the owners that it maps, and the kernel does not refresh its copy of the owner for a SETATTR.
 func (handler *handler) mayLackCapability(header *fuse.InHeader, check passedCheck) bool {
-	if header.Opcode != opcodeSetAttr || header.Uid == 0 || header.Uid == unknownID {
+	if header.Opcode != opcodeSetAttr || header.Uid == 0 || header.Uid == threadinfo.UnknownID {
 		return false
 	}
 	current, err := handler.inodes.GetPermissions(handler.ctx, check.inode)

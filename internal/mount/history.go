@@ -176,7 +176,7 @@ func (history *nameHistory) addMovedName(name client.Name, inode client.Inode) {
 	}
 }
 
-// listNames returns names under which the kernel may have entries of inode. isKnown is false if it has forgotten the node.
+// listNames returns names under which the kernel may have entries of inode. IsKnown is false if it has forgotten the node.
 func (history *nameHistory) listNames(inode client.Inode) (names []client.Name, isComplete, isKnown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 const (
@@ -25,11 +26,8 @@ const (
 // The process exits and its locks are released after the reply, so the change must be decided before it.
 var errCallerKilled = errors.New("the caller was killed")
 
-// signalSet has bit n-1 set for signal n, as in /proc/PID/status.
-type signalSet uint64
-
 // killSignals is pending on every thread of a process that a signal terminates.
-const killSignals signalSet = 1 << (unix.SIGKILL - 1)
+const killSignals threadinfo.SignalSet = 1 << (unix.SIGKILL - 1)
 
 // interruptibleCall is a request in progress, with the policy for its caller's signals.
 //
@@ -66,7 +64,7 @@ func (call *interruptibleCall) handleInterrupt() {
 		return
 	}
 	for {
-		if cause := getInterruptCause(call.class, readThreadStatus(call.threadID), time.Since(call.startTime)); cause != nil {
+		if cause := getInterruptCause(call.class, threadinfo.ReadStatus(call.threadID), time.Since(call.startTime)); cause != nil {
 			call.cancel(cause)
 			return
 		}
@@ -79,8 +77,8 @@ func (call *interruptibleCall) handleInterrupt() {
 }
 
 // getInterruptCause returns the cause with which to cancel a request of the given age, or nil to keep waiting.
-func getInterruptCause(class operationClass, caller threadStatus, age time.Duration) error {
-	switch pending, err := caller.getPendingSignals(); {
+func getInterruptCause(class operationClass, caller threadinfo.Status, age time.Duration) error {
+	switch pending, err := caller.GetPendingSignals(); {
 	case pending&killSignals != 0:
 		return errCallerKilled
 	case err != nil && class == classQuery && age >= hiddenCallerTimeout:
@@ -95,7 +93,7 @@ func getInterruptCause(class operationClass, caller threadStatus, age time.Durat
 func (call *interruptibleCall) getFinalStatus(status fuse.Status) fuse.Status {
 	isLookup, cause := call.opcode == opcodeLookup, context.Cause(call.ctx)
 	switch {
-	case isLookup && status == fuse.EIO && !strings.Contains(readThreadFile(call.threadID, "stack"), " fuse_lookup+"):
+	case isLookup && status == fuse.EIO && !strings.Contains(threadinfo.ReadStack(call.threadID), " fuse_lookup+"):
 		// Unless the kernel is in its first lookup of the name, it has an entry.
 		return fuse.Status(supervisor.ErrRevalidation)
 	case !isLookup && status == fuse.EINTR && (errors.Is(cause, client.ErrAbandoned) || errors.Is(cause, errCallerKilled)):

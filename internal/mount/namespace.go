@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // getName returns the key of a name in the kernel, whose directory may be an alias.
@@ -39,7 +40,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	if errors.Is(err, syscall.ENOENT) {
 		handler.recordAbsence(key)
 		// Node ID 0 lets the kernel cache the absence. A create goes on to hold the directory's lock, which would block its recall.
-		if !entry.NameValidUntil.IsZero() && !readSystemCall(header.Pid).isCreate() {
+		if !entry.NameValidUntil.IsZero() && !threadinfo.ReadSystemCall(header.Pid).IsCreate() {
 			out.SetEntryTimeout(handler.cache.names.grantEntry(&handler.reply, key, &entry))
 		}
 		return fuse.OK

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -27,8 +28,8 @@ func mayCheckCachedOwner(header *fuse.InHeader) bool {
 	if isUnrestrictedRoot(header.Uid, header.Pid) {
 		return false
 	}
-	call := readSystemCall(header.Pid)
-	return !call.isKnown || !slices.Contains(refreshingCalls, call.number)
+	call := threadinfo.ReadSystemCall(header.Pid)
+	return !call.IsKnown || !slices.Contains(refreshingCalls, call.Number)
 }
 
 // reloadOwner precedes the reply to a LOOKUP, whose attributes the kernel may discard; see [permissionState].
@@ -59,12 +60,12 @@ func (cache *attributeCache) replaceOwner(inode client.Inode, uid, gid uint32) {
 // getChangeContext is withCaller for a SETATTR.
 func (handler *handler) getChangeContext(input *fuse.SetAttrIn, identity client.Inode) context.Context {
 	header := input.InHeader
-	if uid, hasUID := input.GetUID(); hasUID && uid != 0 && header.Uid == 0 && readThreadStatus(header.Pid) == "" {
+	if uid, hasUID := input.GetUID(); hasUID && uid != 0 && header.Uid == 0 && threadinfo.ReadStatus(header.Pid) == "" {
 		// Only CAP_CHOWN lets a caller give an inode to another user. Other callers may have it only in a user namespace.
 		return client.WithCaller(handler.ctx, client.Caller{UID: header.Uid, Groups: []uint32{header.Gid}, ApprovedInodes: []client.Inode{handler.aliases.getInode(identity)}})
 	}
 	// setattr_prepare removes the set-group-ID bit from the request of a caller outside the inode's group.
-	if mode, hasMode := input.GetMode(); hasMode && mode&syscall.S_ISGID != 0 && readThreadStatus(header.Pid) == "" {
+	if mode, hasMode := input.GetMode(); hasMode && mode&syscall.S_ISGID != 0 && threadinfo.ReadStatus(header.Pid) == "" {
 		if checked := handler.cache.attributes.getCheckedPermissions(identity); checked != (permissions{}) {
 			header.Gid = checked.gid
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // permissionOnlySyscalls return no attributes, so their GETATTR of a directory is a permission check.
@@ -33,8 +34,8 @@ func isForRead(input *fuse.GetAttrIn) bool { return input.Flags()&fuse.FUSE_GETA
 // to the program. The request does not say so, and in a stat call only the kernel stack tells the walk from its end.
 func isCheckingPermissions(threadID uint32) bool {
 	// This also waits until the thread sleeps. The stack of a running thread is unreliable.
-	call := readSystemCall(threadID)
-	return call.isKnown && (slices.Contains(permissionOnlySyscalls, call.number) || isPermissionStack(readThreadFile(threadID, "stack")))
+	call := threadinfo.ReadSystemCall(threadID)
+	return call.IsKnown && (slices.Contains(permissionOnlySyscalls, call.Number) || isPermissionStack(threadinfo.ReadStack(threadID)))
 }
 
 // isPermissionStack interprets /proc/PID/stack, which needs CAP_SYS_ADMIN. The kernel calls both functions through pointers, so neither is inlined.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -85,7 +86,7 @@ func (cache *cacheCore) waitForPendingReply(threadID uint32, last *pendingReply)
 		time.Sleep(firstRetryDelay)
 	}
 	first := cache.readScheduling(threadID)
-	if first.isHidden {
+	if first.IsHidden {
 		time.Sleep(time.Until(transitEnd))
 	}
 	cache.waitWhileRunnable(threadID, first, isPending)
@@ -94,13 +95,13 @@ func (cache *cacheCore) waitForPendingReply(threadID uint32, last *pendingReply)
 	if cache.pendingReplies[threadID] == last {
 		delete(cache.pendingReplies, threadID)
 	}
-	return first.isRunnable
+	return first.IsRunnable
 }
 
 // waitWhileRunnable returns when a thread that was in the state first has slept, exited or used enough CPU time, or isPending reports false.
-func (cache *cacheCore) waitWhileRunnable(threadID uint32, first schedulingState, isPending func() bool) {
+func (cache *cacheCore) waitWhileRunnable(threadID uint32, first threadinfo.SchedulingState, isPending func() bool) {
 	backoff := wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}
-	for state := first; state.isRunnable && state.cpuTicks-first.cpuTicks < replyTickCount && isPending(); {
+	for state := first; state.IsRunnable && state.CpuTicks-first.CpuTicks < replyTickCount && isPending(); {
 		time.Sleep(backoff.Next())
 		state = cache.readScheduling(threadID)
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 const starvationTime = 5 * replySlack
@@ -15,8 +17,8 @@ const starvationTime = 5 * replySlack
 // starveThreads makes every thread runnable, with no CPU time for starvationTime. It returns when that ends.
 func (fixture *cacheFixture) starveThreads() (scheduleTime time.Time) {
 	scheduleTime = time.Now().Add(starvationTime)
-	fixture.readScheduling = func(uint32) schedulingState {
-		return schedulingState{isRunnable: true, cpuTicks: uint64(max(0, time.Since(scheduleTime)) / (10 * time.Millisecond))}
+	fixture.readScheduling = func(uint32) threadinfo.SchedulingState {
+		return threadinfo.SchedulingState{IsRunnable: true, CpuTicks: uint64(max(0, time.Since(scheduleTime)) / (10 * time.Millisecond))}
 	}
 	return scheduleTime
 }
@@ -55,7 +57,7 @@ func TestSchedulingStateIsThatOfTheThread(t *testing.T) {
 	for usage.Utime.Nano()+usage.Stime.Nano() < int64(100*time.Millisecond) {
 		require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &usage))
 	}
-	state := readSchedulingState(uint32(unix.Gettid()))
-	require.True(t, state.isRunnable)
-	require.InDelta(t, (usage.Utime.Nano()+usage.Stime.Nano())/int64(10*time.Millisecond), state.cpuTicks, replyTickCount)
+	state := threadinfo.ReadSchedulingState(uint32(unix.Gettid()))
+	require.True(t, state.IsRunnable)
+	require.InDelta(t, (usage.Utime.Nano()+usage.Stime.Nano())/int64(10*time.Millisecond), state.CpuTicks, replyTickCount)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
 )
@@ -199,7 +200,7 @@ func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error 
 	access := posix.GetOpenAccess(int(input.Flags))
 	if input.Flags&openExecuteFlag != 0 {
 		access = access&^posix.AccessRead | posix.AccessExecute
-	} else if access&posix.AccessRead != 0 && readThreadStatus(input.Pid).hasCapability(input.Pid, unix.CAP_DAC_READ_SEARCH) {
+	} else if access&posix.AccessRead != 0 && threadinfo.ReadStatus(input.Pid).HasCapability(input.Pid, unix.CAP_DAC_READ_SEARCH) {
 		access &^= posix.AccessRead
 	}
 	if !posix.HasAccess(&metapb.Attributes{Mode: latest.mode, Uid: latest.uid}, caller.UID, slices.Contains(caller.Groups, latest.gid), access) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 const testCallerID = 60001
@@ -133,16 +134,16 @@ func TestFirstGetAttrAfterAChownOfAnotherMountWaitsForReload(t *testing.T) {
 }
 
 func TestSystemCallClasses(t *testing.T) {
-	unknown := parseSystemCall("")
-	assert.True(t, unknown.mayBeRename())
-	assert.False(t, unknown.isDescriptorChange())
+	unknown := threadinfo.ParseSystemCall("")
+	assert.True(t, unknown.MayBeRename())
+	assert.False(t, unknown.IsDescriptorChange())
 
-	open := parseSystemCall(fmt.Sprintf("%d 0x3 0x1000 0x0 0x0 0x0 0x0 0x1 0x2\n", unix.SYS_OPENAT))
-	assert.False(t, open.mayBeRename())
-	assert.False(t, open.isCreate())
-	assert.True(t, parseSystemCall(fmt.Sprintf("%d 0x3 0x1000 %#x 0x0", unix.SYS_OPENAT, unix.O_CREAT|unix.O_WRONLY)).isCreate())
-	assert.True(t, parseSystemCall(fmt.Sprintf("%d 0x3 0x0 0x1000 0x0", unix.SYS_UTIMENSAT)).isDescriptorChange())
-	assert.False(t, parseSystemCall(fmt.Sprintf("%d 0x3 0x1000 0x1000 0x0", unix.SYS_UTIMENSAT)).isDescriptorChange())
+	open := threadinfo.ParseSystemCall(fmt.Sprintf("%d 0x3 0x1000 0x0 0x0 0x0 0x0 0x1 0x2\n", unix.SYS_OPENAT))
+	assert.False(t, open.MayBeRename())
+	assert.False(t, open.IsCreate())
+	assert.True(t, threadinfo.ParseSystemCall(fmt.Sprintf("%d 0x3 0x1000 %#x 0x0", unix.SYS_OPENAT, unix.O_CREAT|unix.O_WRONLY)).IsCreate())
+	assert.True(t, threadinfo.ParseSystemCall(fmt.Sprintf("%d 0x3 0x0 0x1000 0x0", unix.SYS_UTIMENSAT)).IsDescriptorChange())
+	assert.False(t, threadinfo.ParseSystemCall(fmt.Sprintf("%d 0x3 0x1000 0x1000 0x0", unix.SYS_UTIMENSAT)).IsDescriptorChange())
 }
 
 func TestStalledRequestRemembersTheNotificationThatOverlappedIt(t *testing.T) {

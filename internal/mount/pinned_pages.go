@@ -1,16 +1,13 @@
 package mount
 
 import (
-	"encoding/binary"
 	"fmt"
-	"os"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -106,7 +103,7 @@ func (handler *handler) admitDirectRead() error {
 	if cache.admitWithoutCheck(read) {
 		return nil
 	}
-	buffers, _ := listMappedBuffers(read.threadID)
+	buffers, _ := threadinfo.ListMappedBuffers(read.threadID)
 	var checked []*mappingDrop
 	for drop := cache.findUncheckedDrop(read, buffers, nil); drop != nil; drop = cache.findUncheckedDrop(read, buffers, checked) {
 		checked = append(checked, drop)
@@ -121,7 +118,7 @@ func (handler *handler) admitDirectRead() error {
 		drop.checkTimes[read.threadID] = time.Now()
 		cache.mu.Unlock()
 		// An absent page shows a drop after any stall of the caller, unless another thread has faulted it in again.
-		if hasStores && (isRecent || hasAbsentPage(read.threadID, buffers[drop.inode], handler.prefix.Size)) {
+		if hasStores && (isRecent || threadinfo.HasAbsentPage(read.threadID, buffers[uint64(drop.inode)], handler.prefix.Size)) {
 			return errDetachedBuffer
 		}
 	}
@@ -138,7 +135,7 @@ func (cache *mappingCache) admitWithoutCheck(read *directRead) bool {
 }
 
 // findUncheckedDrop returns a drop of an inode in buffers other than those in checked, or else admits read.
-func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[client.Inode][]byteRange, checked []*mappingDrop) *mappingDrop {
+func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[uint64][]threadinfo.AddressRange, checked []*mappingDrop) *mappingDrop {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	now := time.Now()
@@ -146,7 +143,7 @@ func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[clien
 		return !drop.endTime.IsZero() && now.Sub(drop.endTime) > dropRetentionTime
 	})
 	for _, drop := range cache.pins.drops {
-		if buffers[drop.inode] != nil && !slices.Contains(checked, drop) {
+		if buffers[uint64(drop.inode)] != nil && !slices.Contains(checked, drop) {
 			if checkTime, isChecked := drop.checkTimes[read.threadID]; !isChecked || read.startTime.Before(checkTime) {
 				return drop
 			}
@@ -154,61 +151,6 @@ func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[clien
 	}
 	read.isAdmitted, cache.pins.checkTimes[read.threadID] = true, now
 	return nil
-}
-
-// listMappedBuffers returns the parts of a thread's buffers that /proc shows in shared writable mappings, by mapped inode.
-// isComplete is false if there may be others.
-func listMappedBuffers(threadID uint32) (mapped map[client.Inode][]byteRange, isComplete bool) {
-	proc, err := openProc()
-	if err != nil || !isProcOwn() {
-		return nil, false
-	}
-	thread, err := proc.Proc(int(threadID))
-	if err != nil {
-		return nil, false
-	}
-	areas, err := thread.ProcMaps()
-	areas = slices.DeleteFunc(areas, func(area *procfs.ProcMap) bool { return !area.Perms.Shared || !area.Perms.Write })
-	if len(areas) == 0 {
-		return nil, err == nil
-	}
-	buffers := readSystemCall(threadID).listBuffers(threadID)
-	mapped = make(map[client.Inode][]byteRange)
-	for _, area := range areas {
-		inode := client.Inode(area.Inode)
-		for _, buffer := range buffers {
-			if part := (byteRange{max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr))}); !part.isEmpty() {
-				mapped[inode] = append(mapped[inode], part)
-			}
-		}
-	}
-	return mapped, buffers != nil
-}
-
-// hasAbsentPage reports whether the page table of a thread lacks any of the first size bytes of buffers. Later ones are not pinned yet.
-func hasAbsentPage(threadID uint32, buffers []byteRange, size uint32) bool {
-	const entrySize, presentBit = 8, 1 << 63
-	table, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", threadID))
-	if err != nil {
-		return len(buffers) > 0
-	}
-	defer table.Close()
-	remainingSize := uint64(size)
-	for _, buffer := range buffers {
-		if buffer.end = min(buffer.end, buffer.start+remainingSize); buffer.isEmpty() {
-			break
-		}
-		remainingSize -= buffer.end - buffer.start
-		pages := buffer.roundToPages()
-		entries := make([]byte, (pages.end-pages.start)/pageSize*entrySize)
-		_, _ = table.ReadAt(entries, int64(pages.start/pageSize*entrySize)) // An unread entry counts as absent.
-		for entry := range slices.Chunk(entries, entrySize) {
-			if binary.NativeEndian.Uint64(entry)&presentBit == 0 {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // beginMappingDrop returns when every direct read is complete, or has yet to be admitted.
@@ -222,7 +164,7 @@ func (cache *mappingCache) beginMappingDrop(lease *mappingLease) *mappingDrop {
 		finished := make(chan struct{})
 		go func() {
 			defer close(finished)
-			if buffers, isComplete := listMappedBuffers(read.threadID); !isComplete || buffers[inode] != nil {
+			if buffers, isComplete := threadinfo.ListMappedBuffers(read.threadID); !isComplete || buffers[uint64(inode)] != nil {
 				wait.UntilClosed(read.answered, time.Until(deadline))
 			}
 		}()

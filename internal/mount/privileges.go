@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/posix"
 )
 
@@ -37,27 +38,27 @@ func newGroupsCache() *lru.Cache[fuse.Caller, threadGroups] {
 // permission. It returns nil if they keep it in all files. If /proc does not show the caller, only its primary group counts.
 func (handler *handler) readRetainingGroups() *client.GroupSet {
 	header := handler.prefix.Header
-	status := readThreadStatus(header.Pid)
+	status := threadinfo.ReadStatus(header.Pid)
 	if hasCallerCapability(&header, status, unix.CAP_FSETID) {
 		return nil
 	}
-	if header.Gid == unknownID {
-		header.Gid = readIDMap(header.Pid, "gid_map").translate(status.getFileSystemID("Gid"))
+	if header.Gid == threadinfo.UnknownID {
+		header.Gid = threadinfo.ReadIDMap(header.Pid, "gid_map").Translate(status.GetFileSystemID("Gid"))
 	}
 	return client.NewGroupSet(append(handler.getVolumeGroups(header.Pid, status), header.Gid))
 }
 
 // keepsPrivileges reports whether the caller has CAP_FSETID, for requests in which the kernel does not say.
 func (handler *handler) keepsPrivileges() bool {
-	return hasCallerCapability(&handler.prefix.Header, readThreadStatus(handler.prefix.Header.Pid), unix.CAP_FSETID)
+	return hasCallerCapability(&handler.prefix.Header, threadinfo.ReadStatus(handler.prefix.Header.Pid), unix.CAP_FSETID)
 }
 
 // hasCallerCapability takes a caller that /proc hides for capable if it is user 0. No later check could correct a denial.
-func hasCallerCapability(header *fuse.InHeader, status threadStatus, capability uint) bool {
+func hasCallerCapability(header *fuse.InHeader, status threadinfo.Status, capability uint) bool {
 	if status == "" {
 		return header.Uid == 0
 	}
-	return status.hasCapability(header.Pid, capability)
+	return status.HasCapability(header.Pid, capability)
 }
 
 func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSet {
@@ -73,7 +74,7 @@ func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSe
 // addMappedGroup returns groups with that of inode if the caller has CAP_FSETID in a user namespace that maps inode, as in in_group_or_capable.
 func (handler *handler) addMappedGroup(groups *client.GroupSet, inode client.Inode) *client.GroupSet {
 	threadID := handler.prefix.Header.Pid
-	if capabilities, _ := readThreadStatus(threadID).getCapabilities(); groups == nil || capabilities&(1<<unix.CAP_FSETID) == 0 {
+	if capabilities, _ := threadinfo.ReadStatus(threadID).GetCapabilities(); groups == nil || capabilities&(1<<unix.CAP_FSETID) == 0 {
 		return groups
 	}
 	current, err := handler.inodes.GetPermissions(handler.ctx, inode)

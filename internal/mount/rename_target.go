@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -31,9 +32,9 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	if len(sources) == 0 && !hasUnknown || handler.reply.opcode != opcodeLookup || isSupervisorThread(threadID) {
 		return inode, nil
 	}
-	call := readSystemCall(threadID)
-	sourceName, targetName, isVisible := call.readRenameNames(threadID)
-	if !call.mayBeRename() || isVisible && name.Name != targetName {
+	call := threadinfo.ReadSystemCall(threadID)
+	sourceName, targetName, isVisible := call.ReadRenameNames(threadID)
+	if !call.MayBeRename() || isVisible && name.Name != targetName {
 		return inode, nil
 	}
 	if isVisible {

@@ -66,7 +66,7 @@ func (cache *sizeCache) waitForPaddedReadersLocked(state *sizeState) {
 	cache.mu.Unlock()
 	for _, reader := range readers {
 		first := cache.readScheduling(reader.threadID)
-		if first.isHidden {
+		if first.IsHidden {
 			time.Sleep(invisibleThreadDelay)
 		}
 		cache.waitWhileRunnable(reader.threadID, first, func() bool { return time.Now().Before(reader.deadline) })

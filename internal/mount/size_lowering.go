@@ -11,6 +11,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -70,7 +71,7 @@ func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease,
 			deadline, remainingTime = time.Now().Add(maxLoweringTime), maxLoweringTime
 		}
 		isExpired := remainingTime <= 0
-		if isExpired && errors.Is(err, supervisor.ErrLargerSize) && readSystemCall(target.ThreadID).mayBeRead() {
+		if isExpired && errors.Is(err, supervisor.ErrLargerSize) && threadinfo.ReadSystemCall(target.ThreadID).MayBeRead() {
 			// A page fault is answered instead: a mapping shows the padding anyway, and an error would be SIGBUS.
 			return 0, syscall.EINTR
 		}
@@ -196,9 +197,9 @@ func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, p
 			return !isPending
 		}
 		isAnswered, caller := pending.isAnswered.Load(), cache.readScheduling(pending.threadID)
-		if !isAnswered || caller.isRunnable || isBlockedElsewhere {
+		if !isAnswered || caller.IsRunnable || isBlockedElsewhere {
 			activeTime = time.Now()
-		} else if !caller.isHidden && pages.overlaps(written) || time.Since(activeTime) > replySlack {
+		} else if !caller.IsHidden && pages.overlaps(written) || time.Since(activeTime) > replySlack {
 			break
 		}
 	}

@@ -84,9 +84,9 @@ func (cache *sizeCache) waitForLockHolder(target supervisor.Target, node *node) 
 		cache.mu.Lock()
 		hasFills := len(node.size.fills) > 0
 		cache.mu.Unlock()
-		if writeBacks := &node.pages.mapping.writeBacks; !caller.isRunnable && !hasFills && writeBacks.TryLock() {
+		if writeBacks := &node.pages.mapping.writeBacks; !caller.IsRunnable && !hasFills && writeBacks.TryLock() {
 			writeBacks.Unlock()
-			if idleTime += blockedNotificationTimeout; idleTime >= retentionTime || !caller.isHidden && idleTime >= replySlack {
+			if idleTime += blockedNotificationTimeout; idleTime >= retentionTime || !caller.IsHidden && idleTime >= replySlack {
 				return
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 var errSizeRollback = fmt.Errorf("the truncation restores the kernel's outdated size after a failed asynchronous write: %w", syscall.EIO)
@@ -98,10 +99,10 @@ func (cache *sizeCache) consumeProbe(inode client.Inode, threadID uint32) (hasPr
 
 // noteProbeSuspension is called for a FALLOCATE or a WRITE through the page cache, before which file_remove_privs sets S_NOSEC.
 // A caller whose calls /proc shows needs no probe.
-func (cache *sizeCache) noteProbeSuspension(inode client.Inode, threadID uint32, call systemCall) {
+func (cache *sizeCache) noteProbeSuspension(inode client.Inode, threadID uint32, call threadinfo.SystemCall) {
 	cache.updateDetector(inode, func(detector *rollbackDetector, now time.Time) {
 		takeEvent(&detector.probes, threadID, now)
-		if call.isKnown {
+		if call.IsKnown {
 			return
 		}
 		detector.isProbeSuspended = true
@@ -164,9 +165,9 @@ func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAt
 		return nil
 	}
 	// A worker of io_uring has an unknown call.
-	switch call := readSystemCall(input.Pid); {
-	case call.isKnown && (call.number == unix.SYS_IO_SUBMIT || call.number == unix.SYS_IO_URING_ENTER):
-	case call.isKnown && call.number == unix.SYS_FTRUNCATE, hasProbe,
+	switch call := threadinfo.ReadSystemCall(input.Pid); {
+	case call.IsKnown && (call.Number == unix.SYS_IO_SUBMIT || call.Number == unix.SYS_IO_URING_ENTER):
+	case call.IsKnown && call.Number == unix.SYS_FTRUNCATE, hasProbe,
 		!handler.cache.sizes.mayBeKernelSize(inode, input.Size), handler.cache.sizes.hadOtherSize(inode, input.Size):
 		return nil
 	}

@@ -1,14 +1,10 @@
 package mount
 
 import (
-	"math"
-	"slices"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 const (
@@ -16,53 +12,20 @@ const (
 	splitAppendTimeout = time.Second
 	// maxSplitAppendWaitTime bounds that wait too, because the call may fault on a file that waits for the lease.
 	maxSplitAppendWaitTime = 10 * time.Second
-	// maxVectorCount is UIO_MAXIOV.
-	maxVectorCount = 1024
 )
 
 // splitAppend keeps the exclusive write lease from one request of an append until the next.
 type splitAppend struct {
 	pin      *client.LeasePin
 	threadID uint32
-	call     systemCall
+	call     threadinfo.SystemCall
 	// remainingSize is 0 if the size of the call is unknown.
 	remainingSize uint64
 }
 
 // isContinuedBy accepts nil.
-func (split *splitAppend) isContinuedBy(threadID uint32, call systemCall) bool {
+func (split *splitAppend) isContinuedBy(threadID uint32, call threadinfo.SystemCall) bool {
 	return split != nil && split.threadID == threadID && split.call == call
-}
-
-// listBuffers returns the addresses that a thread reads or writes, or nil if they are unknown.
-func (call systemCall) listBuffers(threadID uint32) (buffers []byteRange) {
-	address, count := call.arguments[1], call.arguments[2]
-	if call.isKnown && slices.Contains([]int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_PWRITE64}, call.number) {
-		return []byteRange{{address, address + count}}
-	}
-	if !call.isKnown || count == 0 || count > maxVectorCount ||
-		!slices.Contains([]int{unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, call.number) {
-		return nil
-	}
-	vectors := make([]unix.RemoteIovec, count)
-	local := unix.Iovec{Base: (*byte)(unsafe.Pointer(&vectors[0]))}
-	local.SetLen(len(vectors) * unix.SizeofIovec)
-	if _, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: int(local.Len)}}, 0); err != nil {
-		return nil
-	}
-	for _, vector := range vectors {
-		buffers = append(buffers, newByteRange(uint64(vector.Base), vector.Len))
-	}
-	return buffers
-}
-
-// getWriteSize returns the number of bytes in a thread's call, or 0 if that is unknown.
-func (call systemCall) getWriteSize(threadID uint32) (size uint64) {
-	for _, buffer := range call.listBuffers(threadID) {
-		size += buffer.end - buffer.start
-	}
-	// The limit is MAX_RW_COUNT.
-	return min(size, math.MaxInt32&^(pageSize-1))
 }
 
 // mayBeFirstPart reports whether request may be only the start of an append of unknown size.
@@ -79,7 +42,7 @@ func (request *writeRequest) findSplitAppend(threadID uint32, previous *splitApp
 	if !request.isAppend {
 		return nil
 	}
-	size := request.call.getWriteSize(threadID)
+	size := request.call.GetWriteSize(threadID)
 	if previous.isContinuedBy(threadID, request.call) {
 		size = previous.remainingSize
 	}
@@ -123,7 +86,7 @@ func (file *openFile) expireSplitAppend(split *splitAppend, deadline time.Time) 
 		if file.splitAppend.Load() != split {
 			return
 		}
-		if call, isRunning := peekSystemCall(split.threadID); split.remainingSize > 0 && (isRunning || call == split.call) && time.Now().Before(deadline) {
+		if call, isRunning := threadinfo.PeekSystemCall(split.threadID); split.remainingSize > 0 && (isRunning || call == split.call) && time.Now().Before(deadline) {
 			file.expireSplitAppend(split, deadline)
 		} else if file.splitAppend.CompareAndSwap(split, nil) {
 			split.pin.Release()

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -27,7 +28,7 @@ type truncation struct {
 // beginTruncation records a truncation until reply has been written. The kernel sends one per inode at a time.
 func (cache *sizeCache) beginTruncation(reply *reply, inode client.Inode, threadID uint32) {
 	reply.truncation = &truncation{threadID: threadID, answered: make(chan struct{})}
-	reply.truncation.startTicks = cache.readScheduling(threadID).cpuTicks
+	reply.truncation.startTicks = cache.readScheduling(threadID).CpuTicks
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.nodes.useNode(inode, time.Now()).truncation = reply.truncation
@@ -84,17 +85,17 @@ func (cache *sizeCache) waitForTruncation(ctx context.Context, inode client.Inod
 // A caller that still sleeps in a truncation after replySlack has been woken, and has set the size.
 func (cache *sizeCache) waitForTruncatingThread(ctx context.Context, latest *truncation) (hasSlept bool, err error) {
 	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}); ctx.Err() == nil; {
-		if state := cache.readScheduling(latest.threadID); state.isRunnable {
-			if state.cpuTicks-latest.startTicks >= replyTickCount {
+		if state := cache.readScheduling(latest.threadID); state.IsRunnable {
+			if state.CpuTicks-latest.startTicks >= replyTickCount {
 				return hasSlept, nil
 			}
-		} else if call, isRunning := peekSystemCall(latest.threadID); !isRunning {
-			if !call.isKnown {
+		} else if call, isRunning := threadinfo.PeekSystemCall(latest.threadID); !isRunning {
+			if !call.IsKnown {
 				time.Sleep(time.Until(latest.answerTime.Add(invisibleThreadDelay)))
 				// The caller may not have run yet, and only attributes from after its truncation can raise the size.
 				return true, nil
 			}
-			if (call.number != unix.SYS_TRUNCATE && call.number != unix.SYS_FTRUNCATE) || time.Since(latest.answerTime) >= replySlack {
+			if (call.Number != unix.SYS_TRUNCATE && call.Number != unix.SYS_FTRUNCATE) || time.Since(latest.answerTime) >= replySlack {
 				return hasSlept, nil
 			}
 		}

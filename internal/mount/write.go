@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -76,18 +77,18 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 }
 
 // readWriteCall waits until the caller of a WRITE other than a write-back sleeps. Without FUSE_ASYNC_DIO it does so in the call that caused it.
-func readWriteCall(threadID uint32) systemCall {
-	call, isRunning := peekSystemCall(threadID)
-	for ; isRunning; call, isRunning = peekSystemCall(threadID) {
+func readWriteCall(threadID uint32) threadinfo.SystemCall {
+	call, isRunning := threadinfo.PeekSystemCall(threadID)
+	for ; isRunning; call, isRunning = threadinfo.PeekSystemCall(threadID) {
 		time.Sleep(firstRetryDelay)
 	}
 	return call
 }
 
 // isAppendRequest applies RWF_APPEND and RWF_NOAPPEND, which fuse_write_flags omits, if /proc shows them in the caller's pwritev2.
-func isAppendRequest(input *fuse.WriteIn, call systemCall) bool {
-	if call.isKnown && call.number == unix.SYS_PWRITEV2 {
-		if flags := call.arguments[5]; flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 {
+func isAppendRequest(input *fuse.WriteIn, call threadinfo.SystemCall) bool {
+	if call.IsKnown && call.Number == unix.SYS_PWRITEV2 {
+		if flags := call.Arguments[5]; flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 {
 			return flags&unix.RWF_APPEND != 0
 		}
 	}
@@ -100,7 +101,7 @@ type writeRequest struct {
 	offset             uint64
 	data               []byte
 	isDirect, isAppend bool
-	call               systemCall
+	call               threadinfo.SystemCall
 }
 
 func (request *writeRequest) getBytes() byteRange {

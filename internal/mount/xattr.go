@@ -14,6 +14,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/posix"
 )
 
@@ -146,7 +147,7 @@ func (handler *handler) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buff
 }
 
 func mayListTrustedXattrs(header *fuse.InHeader) bool {
-	return hasCallerCapability(header, readThreadStatus(header.Pid), unix.CAP_SYS_ADMIN)
+	return hasCallerCapability(header, threadinfo.ReadStatus(header.Pid), unix.CAP_SYS_ADMIN)
 }
 
 // copyXattrValue returns the size of value even if buffer is too small, which go-fuse turns into the answer to a size query.
@@ -175,7 +176,7 @@ func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, na
 	return handler.changeXattr(header, name, func() error {
 		err := handler.inodes.RemoveXattr(handler.withCaller(header), handler.getInode(header.NodeId), name)
 		// The kernel removes capabilities for a write or a truncation, and would fail that if a commit had removed them first.
-		if name == posix.CapabilityXattr && errors.Is(err, unix.ENODATA) && !readSystemCall(header.Pid).isXattrRemoval() {
+		if name == posix.CapabilityXattr && errors.Is(err, unix.ENODATA) && !threadinfo.ReadSystemCall(header.Pid).IsXattrRemoval() {
 			return nil
 		}
 		return err

@@ -1,0 +1,118 @@
+package threadinfo
+
+import (
+	"math"
+	"path"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// renameCalls holds, by architecture, the numbers of renames other than the native renameat and renameat2:
+// the native rename if there is one, and rename, renameat and renameat2 of 32-bit programs.
+var renameCalls = map[string][]int{"amd64": {82, 38, 302, 353}, "arm64": {38, 329, 382}}
+
+// sleepPollInterval is the time between two checks of whether a thread has gone to sleep.
+const sleepPollInterval = 50 * time.Microsecond
+
+// SystemCall is the call in which a thread waits for a reply.
+type SystemCall struct {
+	// IsKnown is false if the daemon cannot see or may not trace the thread.
+	IsKnown   bool
+	Number    int
+	Arguments [6]uint64
+}
+
+func ReadSystemCall(threadID uint32) SystemCall {
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(sleepPollInterval) {
+		// The thread may not have gone to sleep yet.
+		if call, isRunning := PeekSystemCall(threadID); !isRunning {
+			return call
+		}
+	}
+	return SystemCall{}
+}
+
+// PeekSystemCall returns the call in which a thread sleeps.
+func PeekSystemCall(threadID uint32) (call SystemCall, isRunning bool) {
+	content := readThreadFile(threadID, "syscall")
+	return ParseSystemCall(content), content == "running\n"
+}
+
+func ParseSystemCall(text string) (call SystemCall) {
+	number, arguments, _ := strings.Cut(text, " ")
+	var err error
+	call.Number, err = strconv.Atoi(number)
+	// A worker of io_uring shows the call that started it, with no stack pointer and no program counter.
+	call.IsKnown = err == nil && !strings.HasSuffix(text, " 0x0 0x0\n")
+	for index := range call.Arguments {
+		var argument string
+		argument, arguments, _ = strings.Cut(arguments, " ")
+		call.Arguments[index], _ = strconv.ParseUint(argument, 0, 64) // A thread outside a call has fewer fields.
+	}
+	return call
+}
+
+func (call SystemCall) MayBeRename() bool {
+	return !call.IsKnown || call.Number == unix.SYS_RENAMEAT || call.Number == unix.SYS_RENAMEAT2 || slices.Contains(renameCalls[runtime.GOARCH], call.Number)
+}
+
+// ReadRenameNames returns the last components of the paths of a rename. isRead is false for another call or unreadable memory.
+func (call SystemCall) ReadRenameNames(threadID uint32) (source, target string, isRead bool) {
+	if !call.IsKnown || !call.MayBeRename() {
+		return "", "", false
+	}
+	// The numbers of 32-bit calls collide with native ones, so the first argument tells rename from renameat: page 0 is never mapped.
+	addresses := [2]uint64{call.Arguments[0], call.Arguments[1]}
+	if first := call.Arguments[0]; first < pageSize || int64(first) == unix.AT_FDCWD || first == unix.AT_FDCWD&math.MaxUint32 {
+		addresses = [2]uint64{call.Arguments[1], call.Arguments[3]}
+	}
+	var names [2]string
+	for index, address := range addresses {
+		buffer := make([]byte, unix.PathMax)
+		local := unix.Iovec{Base: &buffer[0]}
+		local.SetLen(len(buffer))
+		size, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(buffer)}}, 0)
+		if err != nil {
+			return "", "", false
+		}
+		text, _, isTerminated := strings.Cut(string(buffer[:size]), "\x00")
+		if !isTerminated {
+			return "", "", false
+		}
+		names[index] = path.Base(text)
+	}
+	return names[0], names[1], true
+}
+
+// IsDescriptorChange reports whether the call is known to change attributes through a descriptor.
+func (call SystemCall) IsDescriptorChange() bool {
+	return call.IsKnown && (call.Number == unix.SYS_FCHMOD || call.Number == unix.SYS_FCHOWN || call.Number == unix.SYS_UTIMENSAT && call.Arguments[1] == 0)
+}
+
+// IsChown reports whether the call is known to be a native chown, fchown, lchown or fchownat.
+func (call SystemCall) IsChown() bool {
+	const amd64Chown, amd64Lchown = 92, 94
+	isLegacy := runtime.GOARCH == "amd64" && (call.Number == amd64Chown || call.Number == amd64Lchown)
+	return call.IsKnown && (isLegacy || call.Number == unix.SYS_FCHOWN || call.Number == unix.SYS_FCHOWNAT)
+}
+
+func (call SystemCall) IsXattrRemoval() bool {
+	return call.IsKnown && slices.Contains([]int{unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR}, call.Number)
+}
+
+// MayBeRead reports whether the call is unknown, or one that copies from a file.
+func (call SystemCall) MayBeRead() bool {
+	return !call.IsKnown || slices.Contains([]int{
+		unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE,
+	}, call.Number)
+}
+
+// IsCreate reports whether the call is known to be an openat with O_CREAT.
+func (call SystemCall) IsCreate() bool {
+	return call.IsKnown && call.Number == unix.SYS_OPENAT && call.Arguments[2]&unix.O_CREAT != 0
+}
