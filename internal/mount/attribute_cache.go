@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -33,11 +34,11 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	node.noteContent(attributes, now)
 	isRemoving := node.links.noteReply(reply, attributes, now)
 	// The kernel stores these replies even after a notification. A truncation's also starts the timeout before it sets the size.
-	isForced := reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink || reply.opcode == opcodeCreate
+	isForced := reply.opcode == fusedev.OpcodeSetAttr || reply.opcode == fusedev.OpcodeLink || reply.opcode == fusedev.OpcodeCreate
 	if rollback := &node.size.rollback; isForced || !reply.startTime.Before(rollback.raiseTime) {
 		rollback.lowestSize = min(rollback.lowestSize, attributes.Size)
 	}
-	if reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink {
+	if reply.opcode == fusedev.OpcodeSetAttr || reply.opcode == fusedev.OpcodeLink {
 		node.size.noteExtension(reply, byteRange{attributes.Size, attributes.Size})
 	} else {
 		node.size.noteSize(attributes.Size)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
@@ -14,7 +15,8 @@ const (
 	// maxKernelTimeout bounds entry and attribute timeouts, and with them a recall whose notification is blocked.
 	maxKernelTimeout = time.Second
 	// replySlack bounds the time from granting a timeout until the kernel starts it.
-	replySlack = 100 * time.Millisecond
+	// The second half is for the caller, which starts the timeout when it wakes up.
+	replySlack = 2 * fusedev.MaxWriteDelay
 	// retentionTime is how long an expired grant is still notified, in case the kernel exceeded replySlack.
 	retentionTime = time.Second
 	// mutationQuietTime is how long a directory counts as busy after a local mutation,
@@ -30,7 +32,7 @@ const (
 // kernelCache tracks what the kernel may serve without a request, and revokes
 // it when the client's leases are recalled. Its invariants are:
 //
-//   - A timeout ends before the lease that it rests on; see [replyWriter].
+//   - A timeout ends before the lease that it rests on; see [fusedev.ReplyWriter].
 //   - A reply whose request overlaps an invalidation of the same key has a zero
 //     timeout, because the notification could overtake the reply.
 //   - Every nonzero timeout is recorded before its reply is written. A key with
@@ -97,7 +99,7 @@ func (cache *kernelCache) finishReply(reply *reply) {
 	if reply.answered != nil {
 		cache.names.endMutation(reply)
 	}
-	if !reply.firstGrantTime.IsZero() && time.Since(reply.firstGrantTime) > maxWriteDelay {
+	if !reply.firstGrantTime.IsZero() && time.Since(reply.firstGrantTime) > fusedev.MaxWriteDelay {
 		cache.correctLateReply(reply)
 	}
 	reply.clearGrants()

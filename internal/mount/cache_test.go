@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/volume"
@@ -168,7 +169,7 @@ func newLeasedEntry(mode uint32, version uint64) *client.Entry {
 
 func (fixture *cacheFixture) newReply() *reply {
 	started := &reply{threadID: 1}
-	fixture.beginReply(started, opcodeLookup, time.Now())
+	fixture.beginReply(started, fusedev.OpcodeLookup, time.Now())
 	return started
 }
 

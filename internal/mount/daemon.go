@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/process/suspend"
 )
@@ -52,15 +53,15 @@ type Options struct {
 func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := checkPageLimit(pageLimitPath); err != nil {
+	if err := fusedev.CheckPageLimit(fusedev.PageLimitPath); err != nil {
 		return err
 	}
 	// The timer stays open, because workers answer requests until the process exits.
-	timer, err := newExpiryTimer(expiryPeriod)
+	timer, err := fusedev.NewExpiryTimer(fusedev.ExpiryPeriod)
 	if err != nil {
 		return fmt.Errorf("create the timer of FUSE replies: %w", err)
 	}
-	device, err := newDevice(link.Device)
+	device, err := fusedev.NewDevice(link.Device)
 	if err != nil {
 		return err
 	}
@@ -113,14 +114,14 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	defer cancelClose()
 	select {
 	case <-link.Done():
-		if link.Table.IsResumable() && device.isConnected() {
+		if link.Table.IsResumable() && device.IsConnected() {
 			connection.ExpectSuccessor()
 		}
 	case <-server.disconnected:
 	default:
 		if !link.Table.IsStopping() {
 			connection.ExpectSuccessor()
-		} else if !hasAbandonedWrite && device.isConnected() {
+		} else if !hasAbandonedWrite && device.IsConnected() {
 			// An abandoned WRITE or a disconnection may have lost stores, so the mapped files then stay registered.
 			fileSystem.cache.mappings.releaseLeases(closeContext)
 		}

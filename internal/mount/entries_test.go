@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
@@ -77,7 +78,7 @@ func TestReplyThatMayDropPagesGetsNoEntryTimeout(t *testing.T) {
 
 func TestReplyThatOverridesNotificationsGetsNoAttributeTimeout(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
-		for _, opcode := range []uint32{opcodeSetAttr, opcodeLink, opcodeCreate} {
+		for _, opcode := range []uint32{fusedev.OpcodeSetAttr, fusedev.OpcodeLink, fusedev.OpcodeCreate} {
 			forced := fixture.newReply()
 			forced.opcode = opcode
 			timeout, _ := fixture.attributes.grantAttributes(forced, testInode, &newLeasedEntry(syscall.S_IFREG, 1).Attributes, 0)

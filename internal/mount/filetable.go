@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
@@ -169,7 +170,7 @@ func newFileTable(shared *supervisor.HandleTable) *fileTable {
 func freeReleasedSlots(shared *supervisor.HandleTable) {
 	slots := shared.GetSlots()
 	for _, prefix := range shared.GetRequestPrefixes() {
-		if index := prefix.FileHandle - 1; prefix.Header.Opcode == opcodeRelease && index < uint64(len(slots)) {
+		if index := prefix.FileHandle - 1; prefix.Header.Opcode == fusedev.OpcodeRelease && index < uint64(len(slots)) {
 			if !retainDirtySlot(&slots[index]) {
 				slots[index].Free()
 			}

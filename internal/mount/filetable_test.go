@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
 func TestRestartFailsOnlyFilesThatLostState(t *testing.T) {
@@ -62,8 +63,8 @@ func TestRestartCompletesReleaseThatWasRead(t *testing.T) {
 			copy(shared.GetRequestPrefixes()[index].GetBytes(), encoded)
 			return newFileTable(shared)
 		}
-		require.ErrorIs(t, restartAfterRequest(opcodeRead).checkWritable(), errLockLost)
-		table := restartAfterRequest(opcodeRelease)
+		require.ErrorIs(t, restartAfterRequest(fusedev.OpcodeRead).checkWritable(), errLockLost)
+		table := restartAfterRequest(fusedev.OpcodeRelease)
 		require.NoError(t, table.checkWritable())
 
 		reused, err := table.addFile(testInode, syscall.O_RDWR, nil)

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
@@ -49,9 +50,9 @@ func (handler *handler) listPassedChecks(header *fuse.InHeader, names []client.N
 	}
 	identity := handler.cache.getIdentity(header.NodeId)
 	switch {
-	case header.Opcode == opcodeSetAttr:
+	case header.Opcode == fusedev.OpcodeSetAttr:
 		return []passedCheck{newCheck(identity, 0)}
-	case header.Opcode == opcodeSetXattr || header.Opcode == opcodeRemoveXattr:
+	case header.Opcode == fusedev.OpcodeSetXattr || header.Opcode == fusedev.OpcodeRemoveXattr:
 		return []passedCheck{newCheck(identity, posix.AccessWrite)}
 	case len(names) == 0:
 		return []passedCheck{newCheck(identity, entryAccess)}
@@ -95,7 +96,7 @@ func inferPrivileges(caller *client.Caller, checks []passedCheck) {
 // mayLackCapability reports whether the capability that explains check may not apply to the inode any more. One from a user namespace
 // applies only to the owners that it maps, and the kernel does not refresh its copy of the owner for a SETATTR.
 func (handler *handler) mayLackCapability(header *fuse.InHeader, check passedCheck) bool {
-	if header.Opcode != opcodeSetAttr || header.Uid == 0 || header.Uid == threadinfo.UnknownID {
+	if header.Opcode != fusedev.OpcodeSetAttr || header.Uid == 0 || header.Uid == threadinfo.UnknownID {
 		return false
 	}
 	current, err := handler.inodes.GetPermissions(handler.ctx, check.inode)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
@@ -17,7 +18,7 @@ var errNoIDMapping = errors.New("--idmap needs FUSE_ALLOW_IDMAP, which Linux has
 
 // resolveCaller fills in the user and group that the kernel omitted, unless no permission is checked for the request.
 func resolveCaller(header *fuse.InHeader) {
-	if header.Uid != threadinfo.UnknownID || header.Opcode == opcodeRead || header.Opcode == opcodeWrite || !getOperation(header.Opcode).needsSession() {
+	if header.Uid != threadinfo.UnknownID || header.Opcode == fusedev.OpcodeRead || header.Opcode == fusedev.OpcodeWrite || !fusedev.GetOperation(header.Opcode).NeedsSession() {
 		return
 	}
 	status := threadinfo.ReadStatus(header.Pid)

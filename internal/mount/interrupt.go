@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
@@ -41,16 +42,16 @@ type interruptibleCall struct {
 	unique    uint64
 	opcode    uint32
 	threadID  uint32
-	class     operationClass
+	class     fusedev.OperationClass
 	startTime time.Time
 }
 
 // newInterruptibleCall needs the body of the request after header.
 func newInterruptibleCall(prefix *supervisor.RequestPrefix, header *fuse.InHeader) *interruptibleCall {
-	class := getOperation(header.Opcode).class
+	class := fusedev.GetOperation(header.Opcode).Class
 	// An error from a READ that fills a page would become SIGBUS in a mapping. An unlock waits only for its commit.
-	if prefix.IsPageRead() || class == classLockWait && (*fuse.LkIn)(unsafe.Pointer(header)).Lk.Typ == unix.F_UNLCK {
-		class = classMutation
+	if prefix.IsPageRead() || class == fusedev.ClassLockWait && (*fuse.LkIn)(unsafe.Pointer(header)).Lk.Typ == unix.F_UNLCK {
+		class = fusedev.ClassMutation
 	}
 	call := &interruptibleCall{unique: header.Unique, opcode: header.Opcode, threadID: header.Pid, class: class, startTime: time.Now()}
 	call.ctx, call.cancel = context.WithCancelCause(context.Background())
@@ -59,7 +60,7 @@ func newInterruptibleCall(prefix *supervisor.RequestPrefix, header *fuse.InHeade
 
 // handleInterrupt returns when the call has ended or has been cancelled.
 func (call *interruptibleCall) handleInterrupt() {
-	if call.class == classLockWait {
+	if call.class == fusedev.ClassLockWait {
 		call.cancel(nil)
 		return
 	}
@@ -77,11 +78,11 @@ func (call *interruptibleCall) handleInterrupt() {
 }
 
 // getInterruptCause returns the cause with which to cancel a request of the given age, or nil to keep waiting.
-func getInterruptCause(class operationClass, caller threadinfo.Status, age time.Duration) error {
+func getInterruptCause(class fusedev.OperationClass, caller threadinfo.Status, age time.Duration) error {
 	switch pending, err := caller.GetPendingSignals(); {
 	case pending&killSignals != 0:
 		return errCallerKilled
-	case err != nil && class == classQuery && age >= hiddenCallerTimeout:
+	case err != nil && class == fusedev.ClassQuery && age >= hiddenCallerTimeout:
 		// The caller is in a PID namespace that the daemon cannot see, and may have been killed.
 		return context.Canceled
 	default:
@@ -91,7 +92,7 @@ func getInterruptCause(class operationClass, caller threadinfo.Status, age time.
 
 // getFinalStatus keeps an abandoned call from claiming that it had no effect, and a failed LOOKUP from detaching mounts.
 func (call *interruptibleCall) getFinalStatus(status fuse.Status) fuse.Status {
-	isLookup, cause := call.opcode == opcodeLookup, context.Cause(call.ctx)
+	isLookup, cause := call.opcode == fusedev.OpcodeLookup, context.Cause(call.ctx)
 	switch {
 	case isLookup && status == fuse.EIO && !strings.Contains(threadinfo.ReadStack(call.threadID), " fuse_lookup+"):
 		// Unless the kernel is in its first lookup of the name, it has an entry.

@@ -10,11 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 func TestInterruptCause(t *testing.T) {
-	for _, class := range []operationClass{classMutation, classQuery} {
+	for _, class := range []fusedev.OperationClass{fusedev.ClassMutation, fusedev.ClassQuery} {
 		for signal := unix.SIGHUP; signal <= 64; signal++ {
 			caller := threadinfo.Status(fmt.Sprintf("Name:\tx\nSigPnd:\t%x\nShdPnd:\t0\nSigBlk:\t0\n", uint64(1)<<(signal-1)))
 			if signal == unix.SIGKILL {
@@ -26,6 +27,6 @@ func TestInterruptCause(t *testing.T) {
 		}
 		assert.NoError(t, getInterruptCause(class, "", 30*time.Second), "a hidden caller during a failover")
 	}
-	assert.NoError(t, getInterruptCause(classMutation, "", time.Hour))
-	assert.Equal(t, context.Canceled, getInterruptCause(classQuery, "", hiddenCallerTimeout))
+	assert.NoError(t, getInterruptCause(fusedev.ClassMutation, "", time.Hour))
+	assert.Equal(t, context.Canceled, getInterruptCause(fusedev.ClassQuery, "", hiddenCallerTimeout))
 }

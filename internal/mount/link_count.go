@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/posix"
 )
 
@@ -30,7 +31,7 @@ func (state *linkState) isRemoving(now time.Time) bool {
 // noteReply reports whether the reply may be stored before a decrement, and then raises its link count unless a stat may return it.
 func (state *linkState) noteReply(reply *reply, attributes *client.Attributes, now time.Time) bool {
 	state.count = attributes.LinkCount
-	if reply.opcode == opcodeLink || reply.opcode == opcodeSetAttr {
+	if reply.opcode == fusedev.OpcodeLink || reply.opcode == fusedev.OpcodeSetAttr {
 		// These hold the inode's lock, as a removal does.
 		state.removalDeadline = time.Time{}
 	}

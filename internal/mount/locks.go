@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
@@ -198,7 +199,7 @@ func (handler *handler) wasFlushed(numbers map[uint64]bool) bool {
 func (handler *handler) isReleasing(numbers map[uint64]bool) bool {
 	prefixes := handler.table.GetRequestPrefixes()
 	for index := range prefixes {
-		if atomic.LoadUint32(&prefixes[index].Header.Opcode) == opcodeRelease {
+		if atomic.LoadUint32(&prefixes[index].Header.Opcode) == fusedev.OpcodeRelease {
 			if _, isListed := numbers[prefixes[index].FileHandle]; isListed {
 				return true
 			}

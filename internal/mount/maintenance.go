@@ -35,7 +35,7 @@ func (server *server) runMaintenance(ctx context.Context) {
 		if server.isActive.Swap(false) {
 			activeTime = now
 		}
-		server.scaler.adjust(now)
+		server.scaler.Adjust(now)
 		oldestStartTime := server.getOldestQueryTime()
 		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime)
 		recordCount += fileSystem.files.settleFiles(fileSystem.isSettled)

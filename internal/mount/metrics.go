@@ -7,11 +7,13 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
 type metrics struct {
 	// getDuration is indexed by opcode. A series exists from the first request on.
-	getDuration    [len(operations)]func() prometheus.Observer
+	getDuration    [len(fusedev.Operations)]func() prometheus.Observer
 	ioErrors       *prometheus.CounterVec
 	failedCloses   prometheus.Counter
 	notifications  *prometheus.CounterVec
@@ -45,7 +47,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	for opcode := range result.getDuration {
 		result.getDuration[opcode] = sync.OnceValue(func() prometheus.Observer {
-			return durations.WithLabelValues(getOperation(uint32(opcode)).name)
+			return durations.WithLabelValues(fusedev.GetOperation(uint32(opcode)).Name)
 		})
 	}
 	return result
@@ -57,7 +59,7 @@ func (metrics *metrics) observeRequest(opcode uint32, status fuse.Status, durati
 	}
 	metrics.getDuration[opcode]().Observe(duration.Seconds())
 	if status == fuse.EIO {
-		metrics.ioErrors.WithLabelValues(getOperation(opcode).name).Inc()
+		metrics.ioErrors.WithLabelValues(fusedev.GetOperation(opcode).Name).Inc()
 	}
 }
 

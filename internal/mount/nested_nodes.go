@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
@@ -37,5 +38,5 @@ func (fileSystem *fileSystem) getPosition(identity client.Inode) client.Name {
 
 // mayServeRename reports whether the request in progress may be a rename's lookup of name as its source or target.
 func (handler *handler) mayServeRename(name client.Name, threadID uint32) bool {
-	return handler.reply.opcode == opcodeLookup && !isSupervisorThread(threadID) && threadinfo.ReadSystemCall(threadID).MayBeRename() && !handler.excludesRenames(name.Directory)
+	return handler.reply.opcode == fusedev.OpcodeLookup && !isSupervisorThread(threadID) && threadinfo.ReadSystemCall(threadID).MayBeRename() && !handler.excludesRenames(name.Directory)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
+
+	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
 // A request without an entry in operations waits for no session, and blocks the only reader of the device.
@@ -15,7 +17,7 @@ import (
 func TestEveryServedOpcodeHasAnOperation(t *testing.T) {
 	const maxOpcode, maxBodySize = 63, 256
 	for opcode := range uint32(maxOpcode + 1) {
-		if getOperation(opcode).name != "unsupported" {
+		if fusedev.GetOperation(opcode).Name != "unsupported" {
 			continue
 		}
 		// Each method of a handler without a file system panics.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 )
@@ -42,7 +43,7 @@ func TestGetAttrRevealsNoChangeWhileTheKernelCachesOlderAttributes(t *testing.T)
 
 		handler := &handler{fileSystem: fileSystem, request: request{ctx: ctx}}
 		getAttributes := func() (out fuse.AttrOut) {
-			fileSystem.cache.beginReply(&handler.reply, opcodeGetAttr, time.Now())
+			fileSystem.cache.beginReply(&handler.reply, fusedev.OpcodeGetAttr, time.Now())
 			defer fileSystem.cache.finishReply(&handler.reply)
 			require.Equal(t, fuse.OK, handler.GetAttr(nil, &fuse.GetAttrIn{InHeader: fuse.InHeader{NodeId: uint64(file.Inode)}}, &out))
 			return out

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"fmt"
-	"os"
 	"syscall"
 	"testing"
 
@@ -79,13 +78,4 @@ func TestCachedWriteDropsOnlyPagesThatMayLackIt(t *testing.T) {
 		assert.Equal(t, copied, fixture.pages.noteCachedWrite(file.node, copied, copied), "a fill may have replaced the page")
 		assert.Zero(t, fixture.pages.noteCachedWrite(file.node, copied, copied))
 	})
-}
-
-func TestKernelWithoutRequiredFeatureIsRefused(t *testing.T) {
-	assert.NoError(t, checkFeatures(^uint64(fuse.CAP_DIRECT_IO_ALLOW_MMAP)))
-	assert.ErrorContains(t, checkFeatures(^uint64(fuse.CAP_HANDLE_KILLPRIV_V2)), "lacks FUSE_HANDLE_KILLPRIV_V2;")
-	path := t.TempDir() + "/limit"
-	assert.NoError(t, checkPageLimit(path))
-	require.NoError(t, os.WriteFile(path, []byte("8\n"), 0o644))
-	assert.ErrorContains(t, checkPageLimit(path), "is 8, expected at least")
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -89,14 +90,14 @@ func (state *permissionState) mayDiscard(reply *reply) bool {
 func (state *permissionState) noteReply(reply *reply, attributes *client.Attributes, now time.Time) bool {
 	state.updatePending(now)
 	// The kernel accepts a SETATTR always, but only when its caller runs. It can discard another reply before then.
-	isForced := reply.opcode == opcodeSetAttr
+	isForced := reply.opcode == fusedev.OpcodeSetAttr
 	replied := permissions{attributes.Mode, attributes.UID, attributes.GID}
 	if isForced {
 		state.changeTime, state.lastSetAttr = now, forcedReply{replied, reply.startTime, now}
 	}
 	switch {
 	case replied == state.latest:
-	case state.latest == permissions{} && reply.opcode != opcodeGetAttr:
+	case state.latest == permissions{} && reply.opcode != fusedev.OpcodeGetAttr:
 		// The reply introduces the inode to the kernel.
 		state.latest = replied
 	case !isForced && state.changeTime.After(reply.fetchTime):

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
@@ -37,7 +38,7 @@ func runForEachPermissionChange(t *testing.T, test func(t *testing.T, fixture *c
 // answerGetAttr returns the timeout, and whether the kernel was made to reload the permissions.
 func (fixture *cacheFixture) answerGetAttr(started *reply, change permissionChange, isLeased bool) (time.Duration, bool) {
 	defer fixture.finishReply(started)
-	started.opcode = opcodeGetAttr
+	started.opcode = fusedev.OpcodeGetAttr
 	attributes := &newLeasedEntry(syscall.S_IFDIR, 1).Attributes
 	if change(attributes); !isLeased {
 		attributes.ValidUntil = time.Time{}
@@ -86,7 +87,7 @@ func TestReplyThatOvertakesASetAttrWaitsForReload(t *testing.T) {
 		fixture.answerLookup(fixture.newReply(), entry)
 		overlapping, setAttr := fixture.newReply(), fixture.newReply()
 		fixture.recall()
-		setAttr.opcode = opcodeSetAttr
+		setAttr.opcode = fusedev.OpcodeSetAttr
 		change(&entry.Attributes)
 		fixture.attributes.grantAttributes(setAttr, testInode, &entry.Attributes, 0)
 		_, isReloaded := fixture.answerGetAttr(overlapping, change, false)
@@ -113,7 +114,7 @@ func TestOlderPermissionsDoNotFollowNewerOnes(t *testing.T) {
 }
 
 func TestFirstGetAttrAfterAChownOfAnotherMountWaitsForReload(t *testing.T) {
-	for opcode, expectedCount := range map[uint32]int{opcodeLookup: 1, opcodeGetAttr: 1, opcodeSetAttr: 0} {
+	for opcode, expectedCount := range map[uint32]int{fusedev.OpcodeLookup: 1, fusedev.OpcodeGetAttr: 1, fusedev.OpcodeSetAttr: 0} {
 		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 			entry := newLeasedEntry(syscall.S_IFDIR, 1)
 			fixture.answerLookup(fixture.newReply(), entry)

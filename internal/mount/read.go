@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
 var errStopping = fmt.Errorf("the mount daemon is exiting: %w", syscall.EIO)
@@ -113,12 +114,12 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 func (handler *handler) acquirePageLease(file *openFile) (pageLease, error) {
 	for renewalCount := 0; ; renewalCount++ {
 		lease, err := handler.cache.pages.beginFill(file)
-		if err != nil || time.Until(lease.deadline) > maxWriteDelay {
+		if err != nil || time.Until(lease.deadline) > fusedev.MaxWriteDelay {
 			return lease, err
 		}
 		if renewalCount > 0 {
 			// The client's lease is about to be extended or to end.
-			time.Sleep(expiryPeriod)
+			time.Sleep(fusedev.ExpiryPeriod)
 		}
 		if err := handler.renewPages(handler.ctx, file.inode); err != nil {
 			return pageLease{}, err

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
 // refreshPages returns when open files cannot read pages older than attributes, or stop at an older size.
@@ -19,12 +20,12 @@ import (
 // the zeros that pad the old last page. It may replace attributes by later ones.
 func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attributes, fetchTime time.Time) error {
 	// After these replies the caller sets the size itself.
-	if opcode := handler.reply.opcode; opcode != opcodeWrite && opcode != opcodeSetAttr && opcode != opcodeLink {
+	if opcode := handler.reply.opcode; opcode != fusedev.OpcodeWrite && opcode != fusedev.OpcodeSetAttr && opcode != fusedev.OpcodeLink {
 		if err := handler.lowerSizeForWriters(inode, attributes); err != nil {
 			return err
 		}
 	}
-	if handler.reply.opcode == opcodeGetAttr && handler.reply.threadID == 0 {
+	if handler.reply.opcode == fusedev.OpcodeGetAttr && handler.reply.threadID == 0 {
 		defer handler.cache.sizes.waitForConfirmedRaise(inode, replySlack)
 	}
 	return handler.refreshPagesFor(&handler.reply, inode, attributes, fetchTime)

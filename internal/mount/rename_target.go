@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -29,7 +30,7 @@ var errNameChanged = errors.New("the name changed during its lookup")
 func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry, threadID uint32, sequence uint64) (client.Inode, error) {
 	inode := entry.Inode
 	sources, hasUnknown := handler.names.getSources(name, entry)
-	if len(sources) == 0 && !hasUnknown || handler.reply.opcode != opcodeLookup || isSupervisorThread(threadID) {
+	if len(sources) == 0 && !hasUnknown || handler.reply.opcode != fusedev.OpcodeLookup || isSupervisorThread(threadID) {
 		return inode, nil
 	}
 	call := threadinfo.ReadSystemCall(threadID)
@@ -140,7 +141,7 @@ const ownNodeFields = fuse.FATTR_SIZE | fuse.FATTR_UID | fuse.FATTR_GID
 // No regular file is ever opened or truncated through an alias, so each has one page cache.
 func (handler *handler) redirectAlias(header *fuse.InHeader) error {
 	identity := client.Inode(header.NodeId)
-	if !isAlias(identity) || header.Opcode != opcodeOpen && header.Opcode != opcodeSetAttr && header.Opcode != opcodeGetAttr {
+	if !isAlias(identity) || header.Opcode != fusedev.OpcodeOpen && header.Opcode != fusedev.OpcodeSetAttr && header.Opcode != fusedev.OpcodeGetAttr {
 		return nil
 	}
 	used := handler.aliases.takeBarrier(identity)
@@ -151,7 +152,7 @@ func (handler *handler) redirectAlias(header *fuse.InHeader) error {
 	var isRefused bool
 	switch used.fileType {
 	case syscall.S_IFREG:
-		isRefused = header.Opcode == opcodeOpen || header.Opcode == opcodeSetAttr && (*fuse.SetAttrIn)(unsafe.Pointer(header)).Valid&ownNodeFields != 0
+		isRefused = header.Opcode == fusedev.OpcodeOpen || header.Opcode == fusedev.OpcodeSetAttr && (*fuse.SetAttrIn)(unsafe.Pointer(header)).Valid&ownNodeFields != 0
 	case syscall.S_IFLNK:
 	default:
 		// The kernel uses these types without an OPEN. The retry of a call on a descriptor has the same node, so only one request fails.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
 // discardedAttribute is empty and not listed. A query of its size succeeds only while the cluster refuses the mount because of a restore.
@@ -24,6 +26,6 @@ func (fileSystem *fileSystem) RecordPositionCheck(isDiscarded bool) {
 
 // isDiscardQuery reports whether message, which starts with header, is the request of [IsDiscarded].
 func isDiscardQuery(header *fuse.InHeader, message []byte) bool {
-	return header.Opcode == opcodeGetXattr && (*fuse.GetXAttrIn)(unsafe.Pointer(header)).Size == 0 &&
+	return header.Opcode == fusedev.OpcodeGetXattr && (*fuse.GetXAttrIn)(unsafe.Pointer(header)).Size == 0 &&
 		string(message[unsafe.Sizeof(fuse.GetXAttrIn{}):]) == discardedAttribute+"\x00"
 }

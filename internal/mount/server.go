@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/process/wait"
 )
@@ -35,7 +36,8 @@ const (
 // does not say when a reply has been written. Each worker reads a request,
 // makes sure that another worker is reading, and answers on its own goroutine.
 type server struct {
-	replyWriter
+	device     *fusedev.Device
+	writer     *fusedev.ReplyWriter
 	fileSystem *fileSystem
 	options    fuse.MountOptions
 	// disconnected is closed when the kernel has ended the connection.
@@ -44,7 +46,7 @@ type server struct {
 	// isActive is set by every request, and activated then delivers a value.
 	isActive  atomic.Bool
 	activated chan struct{}
-	scaler    *processorScaler
+	scaler    *fusedev.ProcessorScaler
 	// isExiting is set before the daemon ends its session.
 	isExiting atomic.Bool
 
@@ -67,11 +69,12 @@ type worker struct {
 	call atomic.Pointer[interruptibleCall]
 }
 
-func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *server {
+func newServer(device *fusedev.Device, timer *fusedev.ExpiryTimer, fileSystem *fileSystem) *server {
 	disconnected := make(chan struct{})
 	return &server{
-		replyWriter: replyWriter{device: device, timer: timer, logger: fileSystem.logger},
-		fileSystem:  fileSystem,
+		device:     device,
+		writer:     fusedev.NewReplyWriter(device, timer, fileSystem.logger),
+		fileSystem: fileSystem,
 		options: fuse.MountOptions{
 			Name:                 "kivo",
 			Logger:               slog.NewLogLogger(fileSystem.logger.Handler(), slog.LevelDebug),
@@ -87,7 +90,7 @@ func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *serv
 			PanicHandler: func(value any) fuse.Status { panic(value) },
 		},
 		activated:    make(chan struct{}, 1),
-		scaler:       newProcessorScaler(&device.poller),
+		scaler:       fusedev.NewProcessorScaler(device),
 		disconnected: disconnected,
 		disconnect:   sync.OnceFunc(func() { close(disconnected) }),
 		workers:      make(map[*worker]struct{}),
@@ -152,7 +155,7 @@ func (server *server) addWorkerLocked(prefixIndex int, hasRequest bool) error {
 func (server *server) runWorker(worker *worker, hasRequest bool) {
 	worker.protocol = fuse.NewProtocolServer(&worker.handler, &server.options)
 	prefix := worker.prefix.GetBytes()
-	readRequest := server.device.newReader(prefix, worker.input[len(prefix):])
+	readRequest := server.device.NewReader(prefix, worker.input[len(prefix):])
 	for ; ; hasRequest = false {
 		size, err := int(worker.prefix.Header.Length), error(nil)
 		if !hasRequest {
@@ -170,7 +173,7 @@ func (server *server) runWorker(worker *worker, hasRequest bool) {
 		}
 		copy(worker.input, prefix)
 		header := (*fuse.InHeader)(unsafe.Pointer(&worker.input[0]))
-		if !getOperation(header.Opcode).canBlock() {
+		if !fusedev.GetOperation(header.Opcode).CanBlock() {
 			server.serveRequest(worker, header, size)
 			continue
 		}
@@ -223,7 +226,7 @@ func (server *server) resumeReading(worker *worker) bool {
 }
 
 func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size int) {
-	if header.Opcode == opcodeInterrupt {
+	if header.Opcode == fusedev.OpcodeInterrupt {
 		server.serveInterrupt(worker, (*fuse.InterruptIn)(unsafe.Pointer(header)))
 		return
 	}
@@ -231,11 +234,11 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 		server.isActive.Store(true)
 		wait.Notify(server.activated)
 	}
-	operation := getOperation(header.Opcode)
+	operation := fusedev.GetOperation(header.Opcode)
 	call := newInterruptibleCall(worker.prefix, header)
 	worker.call.Store(call)
 	worker.ctx = call.ctx
-	server.scaler.adjust(call.startTime)
+	server.scaler.Adjust(call.startTime)
 	worker.cache.beginReply(&worker.reply, call.opcode, call.startTime)
 	worker.reply.threadID = call.threadID
 
@@ -243,15 +246,15 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 		replySize := worker.serveSupervisorRequest(header, size)
 		switch {
 		case replySize > 0:
-		case operation.needsSession() && !worker.waitUntilAttached(call.ctx):
+		case operation.NeedsSession() && !worker.waitUntilAttached(call.ctx):
 			worker.unlockWithoutSession(header)
-			if header.Opcode == opcodeWrite {
+			if header.Opcode == fusedev.OpcodeWrite {
 				worker.cache.sizes.noteFailedWrite(worker.cache.getIdentity(header.NodeId))
 			}
 			replySize = worker.encodeStatus(header.Unique, fuse.EIO)
 		default:
 			replySize = worker.dispatchRequest(header, size)
-			if operation.class == classQuery {
+			if operation.Class == fusedev.ClassQuery {
 				worker.finishRecall(worker.cache.getIdentity(header.NodeId))
 			}
 		}
@@ -267,7 +270,7 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 	if header.NodeId == fuse.FUSE_ROOT_ID {
 		header.NodeId = remappedRootID
 	}
-	if header.Opcode == opcodeSyncFS {
+	if header.Opcode == fusedev.OpcodeSyncFS {
 		return worker.encodeStatus(header.Unique, worker.syncFileSystem())
 	}
 	if err := worker.redirectAlias(header); err != nil {
@@ -280,8 +283,8 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 		return worker.encodeStatus(header.Unique, status)
 	}
 	worker.revokeAliasedNames()
-	if header.Opcode == opcodeInit {
-		reply := (*fuse.InitOut)(unsafe.Pointer(&worker.output[outHeaderSize]))
+	if header.Opcode == fusedev.OpcodeInit {
+		reply := (*fuse.InitOut)(unsafe.Pointer(&worker.output[fusedev.OutHeaderSize]))
 		worker.table.SetCapabilities(reply.Flags64())
 	}
 	return replySize
@@ -298,29 +301,29 @@ func (worker *worker) encodeStatus(unique uint64, status fuse.Status) int {
 func (server *server) sendReply(worker *worker, call *interruptibleCall, message []byte) bool {
 	header := (*fuse.OutHeader)(unsafe.Pointer(&message[0]))
 	status := call.getFinalStatus(fuse.Status(-header.Status))
-	if status == fuse.EIO && call.class == classLockWait && server.isExiting.Load() {
+	if status == fuse.EIO && call.class == fusedev.ClassLockWait && server.isExiting.Load() {
 		// The next daemon resumes the wait, unless a signal ends it first.
 		<-call.ctx.Done()
 		status = fuse.EINTR
 	}
 	header.Status = -int32(status)
-	if call.opcode == opcodeRead {
+	if call.opcode == fusedev.OpcodeRead {
 		worker.prefix.Clear()
 	}
 	switch reply := &worker.reply; {
 	case status.Ok() && !reply.pageDeadline.IsZero():
-		if !server.writeBefore(message, reply.pageDeadline) {
-			worker.prefix.Restore(opcodeRead)
+		if !server.writer.WriteBefore(message, reply.pageDeadline) {
+			worker.prefix.Restore(fusedev.OpcodeRead)
 			return false
 		}
 	case status.Ok() && !reply.firstGrantTime.IsZero():
-		if !server.writeBefore(message, reply.firstGrantTime.Add(maxWriteDelay)) {
-			clearTimeouts(call.opcode, message[outHeaderSize:])
+		if !server.writer.WriteBefore(message, reply.firstGrantTime.Add(fusedev.MaxWriteDelay)) {
+			fusedev.ClearTimeouts(call.opcode, message[fusedev.OutHeaderSize:])
 			reply.clearGrants()
-			server.writeReply(message)
+			server.writer.WriteReply(message)
 		}
 	default:
-		server.writeReply(message)
+		server.writer.WriteReply(message)
 	}
 	server.fileSystem.metrics.observeRequest(call.opcode, status, time.Since(call.startTime))
 	return true
@@ -330,9 +333,9 @@ func (server *server) sendReply(worker *worker, call *interruptibleCall, message
 func (server *server) abandonTransfers() (hasAbandonedWrite bool) {
 	server.isExiting.Store(true)
 	for _, call := range server.getCalls() {
-		if call.opcode == opcodeRead || call.opcode == opcodeWrite {
+		if call.opcode == fusedev.OpcodeRead || call.opcode == fusedev.OpcodeWrite {
 			call.cancel(client.ErrAbandoned)
-			hasAbandonedWrite = hasAbandonedWrite || call.opcode == opcodeWrite
+			hasAbandonedWrite = hasAbandonedWrite || call.opcode == fusedev.OpcodeWrite
 		}
 	}
 	return hasAbandonedWrite
@@ -347,7 +350,7 @@ func (server *server) serveInterrupt(worker *worker, interrupt *fuse.InterruptIn
 	}
 	// Another worker has read the request but not registered it yet, or has
 	// answered it. EAGAIN makes the kernel repeat the interrupt in the first case.
-	server.writeReply(worker.output[:worker.encodeStatus(interrupt.InHeader.Unique, fuse.EAGAIN)])
+	server.writer.WriteReply(worker.output[:worker.encodeStatus(interrupt.InHeader.Unique, fuse.EAGAIN)])
 }
 
 // getCalls returns the requests in progress.
@@ -367,7 +370,7 @@ func (server *server) getCalls() []*interruptibleCall {
 func (server *server) getOldestQueryTime() time.Time {
 	oldest := time.Now()
 	for _, call := range server.getCalls() {
-		if (call.opcode == opcodeLookup || call.opcode == opcodeGetAttr) && call.startTime.Before(oldest) {
+		if (call.opcode == fusedev.OpcodeLookup || call.opcode == fusedev.OpcodeGetAttr) && call.startTime.Before(oldest) {
 			oldest = call.startTime
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/process/wait"
 )
@@ -101,11 +102,11 @@ func (handler *handler) noteLockedInodes(header *fuse.InHeader, request []byte) 
 	}
 	var inodes [2]client.Inode
 	switch header.Opcode {
-	case opcodeSetXattr, opcodeRemoveXattr:
+	case fusedev.OpcodeSetXattr, fusedev.OpcodeRemoveXattr:
 		inodes[0] = handler.cache.getIdentity(header.NodeId)
-	case opcodeUnlink:
+	case fusedev.OpcodeUnlink:
 		inodes[0] = findInode(header.NodeId, body)
-	case opcodeRename:
+	case fusedev.OpcodeRename:
 		// The names follow the node ID of the target's directory.
 		source, target, _ := bytes.Cut(body[8:], []byte{0})
 		inodes = [2]client.Inode{findInode(header.NodeId, source), findInode(binary.NativeEndian.Uint64(body), target)}

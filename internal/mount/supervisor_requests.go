@@ -10,6 +10,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
@@ -24,28 +25,28 @@ const (
 // They need no session. It returns the size of the reply in worker.output, or 0 for any other request.
 func (worker *worker) serveSupervisorRequest(header *fuse.InHeader, size int) int {
 	var name string
-	if header.Opcode == opcodeLookup && (header.NodeId == fuse.FUSE_ROOT_ID || header.NodeId == nodeDirectoryID) {
+	if header.Opcode == fusedev.OpcodeLookup && (header.NodeId == fuse.FUSE_ROOT_ID || header.NodeId == nodeDirectoryID) {
 		name = string(worker.input[unsafe.Sizeof(*header) : size-1])
 	}
 	directory := fuse.Attr{Ino: nodeDirectoryID, Mode: syscall.S_IFDIR | 0o500, Nlink: 1, Owner: fuse.Owner{Uid: worker.cache.ownUID}}
 	switch {
-	case header.Opcode == opcodeOpen && isSupervisorThread(header.Pid):
+	case header.Opcode == fusedev.OpcodeOpen && isSupervisorThread(header.Pid):
 		// No open file has the number 0.
 		return encodeReply(worker, header, fuse.OpenOut{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH})
 	case worker.isDiscarded.Load() && isDiscardQuery(header, worker.input[:size]):
 		return encodeReply(worker, header, fuse.GetXAttrOut{})
-	case header.Opcode == opcodeFsync && worker.prefix.FileHandle == 0:
+	case header.Opcode == fusedev.OpcodeFsync && worker.prefix.FileHandle == 0:
 		return worker.encodeStatus(header.Unique, fuse.OK)
 	case header.NodeId == fuse.FUSE_ROOT_ID && strings.HasPrefix(name, supervisor.NodeDirectoryPrefix) && isSupervisorThread(header.Pid):
 		entry := fuse.EntryOut{NodeId: nodeDirectoryID, Attr: directory}
 		entry.SetEntryTimeout(nodeDirectoryTimeout)
 		entry.SetAttrTimeout(nodeDirectoryTimeout)
 		return encodeReply(worker, header, entry)
-	case header.NodeId != nodeDirectoryID || !getOperation(header.Opcode).needsSession():
+	case header.NodeId != nodeDirectoryID || !fusedev.GetOperation(header.Opcode).NeedsSession():
 		return 0
-	case header.Opcode == opcodeGetAttr:
+	case header.Opcode == fusedev.OpcodeGetAttr:
 		return encodeReply(worker, header, fuse.AttrOut{Attr: directory})
-	case header.Opcode == opcodeLookup && isSupervisorThread(header.Pid):
+	case header.Opcode == fusedev.OpcodeLookup && isSupervisorThread(header.Pid):
 		nodeID, _ := strconv.ParseUint(name, 10, 64) // No open file has the node ID 0.
 		inode := worker.cache.getIdentity(nodeID)
 		if !worker.cache.pages.isOpen(inode) {
@@ -61,8 +62,8 @@ func (worker *worker) serveSupervisorRequest(header *fuse.InHeader, size int) in
 
 // encodeReply returns the size of a successful reply in worker.output.
 func encodeReply[Body any](worker *worker, header *fuse.InHeader, body Body) int {
-	size := outHeaderSize + int(unsafe.Sizeof(body))
+	size := fusedev.OutHeaderSize + int(unsafe.Sizeof(body))
 	*(*fuse.OutHeader)(unsafe.Pointer(&worker.output[0])) = fuse.OutHeader{Length: uint32(size), Unique: header.Unique}
-	*(*Body)(unsafe.Pointer(&worker.output[outHeaderSize])) = body
+	*(*Body)(unsafe.Pointer(&worker.output[fusedev.OutHeaderSize])) = body
 	return size
 }

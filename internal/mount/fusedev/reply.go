@@ -1,4 +1,4 @@
-package mount
+package fusedev
 
 import (
 	"errors"
@@ -11,32 +11,35 @@ import (
 )
 
 const (
-	// maxWriteDelay bounds the time from granting a timeout until the kernel accepts the reply.
-	// The rest of replySlack is for the caller, which starts the timeout when it wakes up.
-	maxWriteDelay = replySlack / 2
-	// expiryPeriod is the part of maxWriteDelay that the kernel enforces. The daemon checks the rest on its clock.
-	expiryPeriod = maxWriteDelay / 2
+	// MaxWriteDelay bounds the time from granting a timeout until the kernel accepts the reply.
+	MaxWriteDelay = 50 * time.Millisecond
+	// ExpiryPeriod is the part of MaxWriteDelay that the kernel enforces. The daemon checks the rest on its clock.
+	ExpiryPeriod = MaxWriteDelay / 2
 
-	outHeaderSize = int(unsafe.Sizeof(fuse.OutHeader{}))
+	OutHeaderSize = int(unsafe.Sizeof(fuse.OutHeader{}))
 )
 
-// replyWriter writes replies to the device.
+// ReplyWriter writes replies to the device.
 //
 // FUSE timeouts are relative, so a reply that is delayed by a pause would start them after their lease.
 // No check before the write can prevent that, because the pause can follow the check. So the error field of
 // such a reply is an [expiryFlag]: once the flag is set the kernel refuses the reply with EINVAL, and the request stays open.
-type replyWriter struct {
-	device *device
-	timer  *expiryTimer
+type ReplyWriter struct {
+	device *Device
+	timer  *ExpiryTimer
 	logger *slog.Logger
 }
 
-func (writer *replyWriter) writeReply(message []byte) {
+func NewReplyWriter(device *Device, timer *ExpiryTimer, logger *slog.Logger) *ReplyWriter {
+	return &ReplyWriter{device: device, timer: timer, logger: logger}
+}
+
+func (writer *ReplyWriter) WriteReply(message []byte) {
 	writer.logFailure(writer.device.write(message))
 }
 
-// writeBefore writes a successful reply, and reports false if the kernel cannot receive it before deadline.
-func (writer *replyWriter) writeBefore(message []byte, deadline time.Time) bool {
+// WriteBefore writes a successful reply, and reports false if the kernel cannot receive it before deadline.
+func (writer *ReplyWriter) WriteBefore(message []byte, deadline time.Time) bool {
 	const errorOffset, errorEnd = unsafe.Offsetof(fuse.OutHeader{}.Status), unsafe.Offsetof(fuse.OutHeader{}.Unique)
 	for {
 		flag, err := writer.timer.acquireFlag()
@@ -44,7 +47,7 @@ func (writer *replyWriter) writeBefore(message []byte, deadline time.Time) bool 
 			writer.logger.Warn("cannot bound the delay of a reply", "error", err)
 			return false
 		}
-		if time.Until(deadline) < expiryPeriod {
+		if time.Until(deadline) < ExpiryPeriod {
 			flag.release()
 			return false
 		}
@@ -58,19 +61,19 @@ func (writer *replyWriter) writeBefore(message []byte, deadline time.Time) bool 
 	}
 }
 
-func (writer *replyWriter) logFailure(err error) {
+func (writer *ReplyWriter) logFailure(err error) {
 	// ENOENT and ENODEV mean that the request or the connection has ended.
 	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
 		writer.logger.Error("cannot write to the FUSE device", "error", err)
 	}
 }
 
-// clearTimeouts sets the timeouts in the body of a successful reply to zero.
-func clearTimeouts(opcode uint32, body []byte) {
+// ClearTimeouts sets the timeouts in the body of a successful reply to zero.
+func ClearTimeouts(opcode uint32, body []byte) {
 	switch opcode {
-	case opcodeGetAttr, opcodeSetAttr:
+	case OpcodeGetAttr, OpcodeSetAttr:
 		(*fuse.AttrOut)(unsafe.Pointer(&body[0])).SetTimeout(0)
-	case opcodeReadDirPlus:
+	case OpcodeReadDirPlus:
 		// listedEntry is struct fuse_direntplus. The name follows, padded to 8 bytes.
 		type listedEntry struct {
 			fuse.EntryOut
@@ -78,7 +81,7 @@ func clearTimeouts(opcode uint32, body []byte) {
 			nameSize, _ uint32
 		}
 		for len(body) > 0 {
-			clearTimeouts(opcodeLookup, body)
+			ClearTimeouts(OpcodeLookup, body)
 			nameSize := (*listedEntry)(unsafe.Pointer(&body[0])).nameSize
 			body = body[unsafe.Sizeof(listedEntry{})+uintptr(nameSize+7)&^7:]
 		}

@@ -1,4 +1,4 @@
-package mount
+package fusedev
 
 import (
 	"os"
@@ -21,9 +21,9 @@ const (
 	lowLoadTime = time.Second
 )
 
-// processorScaler runs the daemon on one processor until that is nearly saturated. With several,
+// ProcessorScaler runs the daemon on one processor until that is nearly saturated. With several,
 // every handover between goroutines wakes a thread, which costs more than most requests do.
-type processorScaler struct {
+type ProcessorScaler struct {
 	// getCPUTime and setProcessorCount refer to this process.
 	getCPUTime        func() time.Duration
 	setProcessorCount func(int) int
@@ -38,9 +38,9 @@ type processorScaler struct {
 	busyTime time.Time
 }
 
-func newProcessorScaler(poller *requestPoller) *processorScaler {
-	getCPUTime := func() time.Duration { return getProcessCPUTime() - time.Duration(poller.polledTime.Load()) }
-	scaler := &processorScaler{getCPUTime: getCPUTime, setProcessorCount: runtime.GOMAXPROCS, maxCount: min(runtime.NumCPU(), maxProcessorCount)}
+func NewProcessorScaler(device *Device) *ProcessorScaler {
+	getCPUTime := func() time.Duration { return getProcessCPUTime() - time.Duration(device.poller.polledTime.Load()) }
+	scaler := &ProcessorScaler{getCPUTime: getCPUTime, setProcessorCount: runtime.GOMAXPROCS, maxCount: min(runtime.NumCPU(), maxProcessorCount)}
 	if os.Getenv("GOMAXPROCS") == "" {
 		scaler.start(time.Now())
 	}
@@ -54,14 +54,14 @@ func getProcessCPUTime() time.Duration {
 	return time.Duration(reading.Nano())
 }
 
-func (scaler *processorScaler) start(now time.Time) {
+func (scaler *ProcessorScaler) start(now time.Time) {
 	scaler.setProcessorCount(1)
 	scaler.cpuTime = scaler.getCPUTime()
 	scaler.windowStart.Store(&now)
 }
 
-// adjust is called for each request and each round of maintenance.
-func (scaler *processorScaler) adjust(now time.Time) {
+// Adjust is called for each request and each round of maintenance.
+func (scaler *ProcessorScaler) Adjust(now time.Time) {
 	start := scaler.windowStart.Load()
 	if start == nil || now.Sub(*start) < loadWindow || !scaler.windowStart.CompareAndSwap(start, new(now)) {
 		return

@@ -1,4 +1,4 @@
-package mount
+package fusedev
 
 import (
 	"errors"
@@ -40,11 +40,11 @@ type aioEvent struct {
 	_    [7]uint32
 }
 
-// expiryTimer provides words of memory that the kernel sets within a period, even if this process is stopped or frozen.
+// ExpiryTimer provides words of memory that the kernel sets within a period, even if this process is stopped or frozen.
 //
 // An AIO poll on a timerfd completes in the timer's interrupt, and writes its event into a ring that is mapped
 // into the process. One poll is pending at a time, so it takes the next event of the ring. No thread wakes up.
-type expiryTimer struct {
+type ExpiryTimer struct {
 	period     time.Duration
 	descriptor int
 	ring       *aioRing
@@ -70,12 +70,12 @@ func (flag expiryFlag) release()         { flag.userCount.Add(-1) }
 
 var errExpiryFlagInUse = errors.New("the next event of the AIO ring is still in use")
 
-func newExpiryTimer(period time.Duration) (*expiryTimer, error) {
+func NewExpiryTimer(period time.Duration) (*ExpiryTimer, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("timerfd_create: %w", err)
 	}
-	timer := &expiryTimer{period: period, descriptor: descriptor}
+	timer := &ExpiryTimer{period: period, descriptor: descriptor}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&timer.ring)), 0); errno != 0 {
 		return nil, errors.Join(fmt.Errorf("io_setup: %w; allow the system call, or raise fs.aio-max-nr", errno), unix.Close(descriptor))
 	}
@@ -94,7 +94,7 @@ func newExpiryTimer(period time.Duration) (*expiryTimer, error) {
 }
 
 // close unmaps the flags.
-func (timer *expiryTimer) close() error {
+func (timer *ExpiryTimer) close() error {
 	err := unix.Close(timer.descriptor)
 	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, uintptr(unsafe.Pointer(timer.ring)), 0, 0); errno != 0 {
 		err = errors.Join(err, fmt.Errorf("io_destroy: %w", errno))
@@ -103,7 +103,7 @@ func (timer *expiryTimer) close() error {
 }
 
 // acquireFlag returns a flag that is set at most one period after the return, and stays set until it is released.
-func (timer *expiryTimer) acquireFlag() (expiryFlag, error) {
+func (timer *ExpiryTimer) acquireFlag() (expiryFlag, error) {
 	timer.mu.Lock()
 	defer timer.mu.Unlock()
 	if timer.isPolling && timer.events[timer.index].flag.Load() != 0 {
@@ -120,7 +120,7 @@ func (timer *expiryTimer) acquireFlag() (expiryFlag, error) {
 	return expiryFlag{&timer.events[timer.index].flag, &timer.userCounts[timer.index]}, nil
 }
 
-func (timer *expiryTimer) consumeEventLocked() error {
+func (timer *ExpiryTimer) consumeEventLocked() error {
 	var event aioEvent
 	for errno := unix.EINTR; errno != 0; {
 		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, uintptr(unsafe.Pointer(timer.ring)), 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
@@ -132,7 +132,7 @@ func (timer *expiryTimer) consumeEventLocked() error {
 	return nil
 }
 
-func (timer *expiryTimer) startPollLocked() error {
+func (timer *ExpiryTimer) startPollLocked() error {
 	if timer.userCounts[timer.index].Load() > 0 {
 		return errExpiryFlagInUse
 	}

@@ -1,4 +1,6 @@
-package mount
+// Package fusedev is the daemon's side of /dev/fuse: it reads requests, classifies them by opcode, and writes replies
+// within a bounded delay. It knows nothing of files.
+package fusedev
 
 import (
 	"fmt"
@@ -12,19 +14,19 @@ import (
 // maxPartCount bounds the buffers of one read or write.
 const maxPartCount = 3
 
-// device is the daemon's non-blocking FUSE descriptor, which stays open until the process exits.
+// Device is the daemon's non-blocking FUSE descriptor, which stays open until the process exits.
 //
 // Its calls bypass the scheduler, because none of them sleeps. An ordinary system call wakes the runtime's
 // monitor thread, and after a blocking one that thread polls for up to 10 ms, which costs far more than a request.
-type device struct {
+type Device struct {
 	connection syscall.RawConn
 	descriptor uintptr
 	poller     requestPoller
 }
 
-func newDevice(file *os.File) (*device, error) {
+func NewDevice(file *os.File) (*Device, error) {
 	connection, err := file.SyscallConn()
-	opened := &device{connection: connection, poller: requestPoller{hasIdleProcessors: hasIdleProcessors}}
+	opened := &Device{connection: connection, poller: requestPoller{hasIdleProcessors: hasIdleProcessors}}
 	if err == nil {
 		err = connection.Control(func(descriptor uintptr) { opened.descriptor = descriptor })
 	}
@@ -34,7 +36,7 @@ func newDevice(file *os.File) (*device, error) {
 	return opened, nil
 }
 
-func (device *device) transfer(call uintptr, parts [][]byte) (int, error) {
+func (device *Device) transfer(call uintptr, parts [][]byte) (int, error) {
 	var vectors [maxPartCount]unix.Iovec
 	for index, part := range parts {
 		vectors[index].Base = unsafe.SliceData(part)
@@ -47,8 +49,8 @@ func (device *device) transfer(call uintptr, parts [][]byte) (int, error) {
 	return int(size), nil
 }
 
-// newReader returns a function that waits for a request and reads it into parts. One caller at a time waits in the poller.
-func (device *device) newReader(parts ...[]byte) func() (size int, err error) {
+// NewReader returns a function that waits for a request and reads it into parts. One caller at a time waits in the poller.
+func (device *Device) NewReader(parts ...[]byte) func() (size int, err error) {
 	var size int
 	var err error
 	tryRead := func() bool {
@@ -66,13 +68,13 @@ func (device *device) newReader(parts ...[]byte) func() (size int, err error) {
 }
 
 // write sends parts as one reply.
-func (device *device) write(parts ...[]byte) error {
+func (device *Device) write(parts ...[]byte) error {
 	_, err := device.transfer(unix.SYS_WRITEV, parts)
 	return err
 }
 
-// isConnected asks the kernel, because the workers may not have noticed an abort yet. It is false if that is unknown.
-func (device *device) isConnected() bool {
+// IsConnected asks the kernel, because the workers may not have noticed an abort yet. It is false if that is unknown.
+func (device *Device) IsConnected() bool {
 	events := []unix.PollFd{{Fd: int32(device.descriptor), Events: unix.POLLOUT}}
 	_, err := unix.Poll(events, 0)
 	return err == nil && events[0].Revents&unix.POLLERR == 0

@@ -1,4 +1,4 @@
-package mount
+package fusedev
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 	var cpuTime time.Duration
 	var counts []int
 	now := time.Now()
-	scaler := &processorScaler{
+	scaler := &ProcessorScaler{
 		getCPUTime: func() time.Duration { return cpuTime },
 		setProcessorCount: func(count int) int {
 			counts = append(counts, count)
@@ -22,7 +22,7 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 	runAtLoad := func(load float64, duration time.Duration) {
 		for range duration / time.Millisecond {
 			now, cpuTime = now.Add(time.Millisecond), cpuTime+time.Duration(load*float64(time.Millisecond))
-			scaler.adjust(now)
+			scaler.Adjust(now)
 		}
 	}
 	scaler.start(now)

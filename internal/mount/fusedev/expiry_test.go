@@ -1,4 +1,4 @@
-package mount
+package fusedev
 
 import (
 	"testing"
@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func newTestTimer(t *testing.T, period time.Duration) *expiryTimer {
-	timer, err := newExpiryTimer(period)
+func newTestTimer(t *testing.T, period time.Duration) *ExpiryTimer {
+	timer, err := NewExpiryTimer(period)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, timer.close()) })
 	return timer
@@ -57,7 +57,7 @@ func TestClearTimeoutsOfListing(t *testing.T) {
 		entries = append(entries, entry)
 	}
 	end := list.AddDirLookupEntry(fuse.DirEntry{Name: "end"})
-	clearTimeouts(opcodeReadDirPlus, body[:uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(&body[0]))])
+	ClearTimeouts(OpcodeReadDirPlus, body[:uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(&body[0]))])
 	for _, entry := range entries {
 		assert.Equal(t, fuse.EntryOut{NodeId: 7}, *entry)
 	}
