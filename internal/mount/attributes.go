@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/dentry"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -94,7 +95,7 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 		return getStatus(err)
 	}
 	if input.Valid&fuse.FATTR_SIZE != 0 {
-		handler.cache.mappings.evictOtherIdentity(handler.aliases.getInode(inode), inode)
+		handler.cache.mappings.evictOtherIdentity(handler.aliases.GetInode(inode), inode)
 	}
 	finishPin, err := handler.pinSize(inode)
 	if err != nil {
@@ -108,7 +109,7 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 	if err != nil {
 		return handler.getChangeStatus(&input.InHeader, err)
 	}
-	if isAlias(inode) {
+	if dentry.IsAlias(inode) {
 		// The reply updates only the alias.
 		handler.cache.attributes.replaceMode(attributes.Inode, attributes.Mode)
 	}
@@ -156,7 +157,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	}
 	// The request names no descriptor, except for a truncation.
 	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.pages.hasUnsavedWrites(inode) && threadinfo.ReadSystemCall(input.Pid).IsDescriptorChange()
-	return handler.inodes.SetAttributes(handler.getChangeContext(input, inode), handler.aliases.getInode(inode), change)
+	return handler.inodes.SetAttributes(handler.getChangeContext(input, inode), handler.aliases.GetInode(inode), change)
 }
 
 func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {

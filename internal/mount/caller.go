@@ -61,7 +61,7 @@ func (handler *handler) readCaller(header *fuse.InHeader, names []client.Name) (
 	}
 	seen := []client.Inode{handler.getInode(header.NodeId)}
 	for _, name := range names {
-		seen = append(seen, handler.aliases.getInode(name.Directory), handler.getResolvedInode(name))
+		seen = append(seen, handler.aliases.GetInode(name.Directory), handler.getResolvedInode(name))
 	}
 	caller.ApprovedInodes = handler.selectMappedInodes(header.Pid, seen)
 	return caller, callerRestricted

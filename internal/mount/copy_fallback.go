@@ -231,7 +231,7 @@ func (handler *handler) endCopyRefusals(file *openFile, overwrittenSize uint64) 
 }
 
 func (handler *handler) checkCopyFallback(input *fuse.OpenIn, identity client.Inode) error {
-	inode := handler.aliases.getInode(identity)
+	inode := handler.aliases.GetInode(identity)
 	if input.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/dentry"
 )
 
 const (
@@ -118,7 +119,7 @@ func (handler *handler) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse
 func (handler *handler) ReadDirPlus(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return handler.listDirectory(input, true, func(entry fuse.DirEntry) bool {
 		entryOut := out.AddDirLookupEntry(entry)
-		if entryOut != nil && entry.Name != "." && entry.Name != ".." && !isAlias(client.Inode(input.NodeId)) {
+		if entryOut != nil && entry.Name != "." && entry.Name != ".." && !dentry.IsAlias(client.Inode(input.NodeId)) {
 			handler.fillListedEntry(handler.getName(input.NodeId, entry.Name), client.Inode(entry.Ino), entryOut)
 		}
 		return entryOut != nil
@@ -127,13 +128,13 @@ func (handler *handler) ReadDirPlus(_ <-chan struct{}, input *fuse.ReadIn, out *
 
 // fillListedEntry saves the kernel a lookup if the name is leased and needs no special handling. Otherwise the node ID stays 0.
 func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, out *fuse.EntryOut) {
-	sequence := handler.names.getSequence()
+	sequence := handler.names.GetSequence()
 	entry, isLeased := handler.inodes.LookupCached(name.Directory, name.Name)
 	// The size of an open file changes only after refreshPages.
 	if !isLeased || entry.Inode != inode || handler.cache.pages.isOpen(inode) || handler.cache.pages.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
 		return
 	}
-	if handler.aliases.findAlias(name) != 0 || handler.cache.names.isRenameSource(name) || entry.IsDirectory() && handler.tree.mayBeElsewhere(inode, name) {
+	if handler.aliases.FindAlias(name) != 0 || handler.cache.names.isRenameSource(name) || entry.IsDirectory() && handler.tree.MayBeElsewhere(inode, name) {
 		return
 	}
 	timeout := handler.cache.names.grantEntry(&handler.reply, name, &entry)
@@ -141,15 +142,15 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 		return
 	}
 	if entry.IsDirectory() {
-		if _, isClaimed := handler.tree.claimPosition(inode, name); !isClaimed {
+		if _, isClaimed := handler.tree.ClaimPosition(inode, name); !isClaimed {
 			return
 		}
 	}
 	handler.fillEntry(inode, &entry, out)
 	out.SetEntryTimeout(timeout)
 	// A listing shares the lock of the directory.
-	if sources, hasUnknown := handler.names.getSources(name, &entry); len(sources) > 0 || hasUnknown {
-		handler.names.addBarrier(name, inode, sequence)
+	if sources, hasUnknown := handler.names.GetSources(name, &entry); len(sources) > 0 || hasUnknown {
+		handler.names.AddBarrier(name, inode, sequence)
 	}
 	handler.recordName(name, inode, &entry, out)
 }

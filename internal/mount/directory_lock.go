@@ -15,16 +15,16 @@ const directoryLockTimeout = 100 * time.Millisecond
 
 // noteDirectoryLocks is called by a request that holds the locks of two directories, which may be equal. end must precede its reply.
 func (fileSystem *fileSystem) noteDirectoryLocks(first, second client.Inode) (end func()) {
-	fileSystem.names.noteMutation(first)
-	fileSystem.names.noteMutation(second)
-	return fileSystem.tree.beginMutation(first, second)
+	fileSystem.names.NoteMutation(first)
+	fileSystem.names.NoteMutation(second)
+	return fileSystem.tree.BeginMutation(first, second)
 }
 
 // excludesRenames reports whether no rename was between its lookups in directory at some time during the call.
 // It reports false if the lock is held exclusively or has a waiting writer, unless a request shows who holds it.
 func (fileSystem *fileSystem) excludesRenames(directory client.Inode) bool {
 	cache := fileSystem.cache
-	if fileSystem.tree.isMutating(directory) {
+	if fileSystem.tree.IsMutating(directory) {
 		return true
 	}
 	return cache.kernel.ProbeSharedLock(supervisor.Target{NodeID: cache.getNodeID(directory), Path: cache.getPath(directory)}) == nil
@@ -32,7 +32,7 @@ func (fileSystem *fileSystem) excludesRenames(directory client.Inode) bool {
 
 // isRevalidation reports whether the lookup of name that is in progress is known to hold no lock.
 func (fileSystem *fileSystem) isRevalidation(name client.Name) bool {
-	return fileSystem.tree.isMutating(name.Directory) || fileSystem.probeEntry(name) || fileSystem.tree.isMutating(name.Directory)
+	return fileSystem.tree.IsMutating(name.Directory) || fileSystem.probeEntry(name) || fileSystem.tree.IsMutating(name.Directory)
 }
 
 // probeEntry reports whether the kernel has an entry for name, and its directory lock was free during the call.

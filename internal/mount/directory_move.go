@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/dentry"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
@@ -24,16 +25,16 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	tree, directory := handler.tree, entry.Inode
 	if uint64(directory) == handler.cache.root.Load() {
 		// Another mount has moved the root below one of its former descendants, and fuse_lookup refuses the root's node.
-		return handler.aliases.addAlias(alias{inode: directory, name: name, fileType: syscall.S_IFDIR})
+		return handler.aliases.AddAlias(dentry.Alias{Inode: directory, Name: name, FileType: syscall.S_IFDIR})
 	}
-	if tree.mayBeElsewhere(directory, name) && handler.cache.isInKernel(directory) {
-		tree.addUncertainPosition(directory)
+	if tree.MayBeElsewhere(directory, name) && handler.cache.isInKernel(directory) {
+		tree.AddUncertainPosition(directory)
 	}
-	if _, isClaimed := tree.claimPosition(directory, name); isClaimed {
+	if _, isClaimed := tree.ClaimPosition(directory, name); isClaimed {
 		return directory, nil
 	}
 	handler.confirmMovesByParent(directory)
-	if _, isClaimed := tree.claimPosition(directory, name); isClaimed {
+	if _, isClaimed := tree.ClaimPosition(directory, name); isClaimed {
 		return directory, nil
 	}
 	call := threadinfo.ReadSystemCall(threadID)
@@ -45,30 +46,30 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	mayMove := !call.MayBeRename() || !call.IsKnown && (isSupervisorThread(threadID) || handler.excludesRenames(name.Directory))
 	if handler.isRevalidation(name) {
 		// A revalidation moves nothing. If the entry has another node, a second lookup follows.
-		tree.countRevalidation(directory)
+		tree.CountRevalidation(directory)
 		handler.confirmMove(directory, name)
 		return directory, nil
 	}
-	request := moveRequest{directory: directory, root: client.Inode(handler.cache.root.Load()), name: name, threadID: threadID, mayBeRename: call.MayBeRename()}
-	if mayMove && handler.cache.names.canExpireEntries() && tree.beginMove(request) {
-		if request.mayBeRename {
+	request := dentry.MoveRequest{Directory: directory, Root: client.Inode(handler.cache.root.Load()), Name: name, ThreadID: threadID, MayBeRename: call.MayBeRename()}
+	if mayMove && handler.cache.names.canExpireEntries() && tree.BeginMove(request) {
+		if request.MayBeRename {
 			handler.cache.names.noteSpentRetry(threadID)
 		}
 		go handler.watchMove(directory, name)
 		return directory, nil
 	}
-	tree.cancelMove(directory)
+	tree.CancelMove(directory)
 	if handler.placeDirectory(directory, name) {
 		return directory, nil
 	}
 	// Callers other than a rename keep their alias, because a change invalidates working directories and mounts in it.
-	return handler.aliases.addAlias(alias{inode: directory, name: name, fileType: syscall.S_IFDIR, isSingleUse: call.IsKnown && call.MayBeRename()})
+	return handler.aliases.AddAlias(dentry.Alias{Inode: directory, Name: name, FileType: syscall.S_IFDIR, IsSingleUse: call.IsKnown && call.MayBeRename()})
 }
 
 // checkOtherNodes precedes the open of a directory through identity. The kernel keeps the flock of a directory per node and sends no
 // request for it, so the open fails with ESTALE while another node may hold one. The kernel's retry can move that node.
 func (handler *handler) checkOtherNodes(directory, identity client.Inode) error {
-	if handler.aliases.isEmpty() || !handler.directories.isOpenThroughOtherNode(directory, identity) {
+	if handler.aliases.IsEmpty() || !handler.directories.isOpenThroughOtherNode(directory, identity) {
 		return nil
 	}
 	// A line of /proc/locks has "MAJOR:MINOR:INODE START". Locks of processes that /proc hides are omitted.
@@ -76,7 +77,7 @@ func (handler *handler) checkOtherNodes(directory, identity client.Inode) error 
 	if !bytes.Contains(locks, fmt.Appendf(nil, ":%d ", directory)) {
 		return nil
 	}
-	handler.aliases.retireAlias(identity)
+	handler.aliases.RetireAlias(identity)
 	return syscall.ESTALE
 }
 
@@ -89,10 +90,10 @@ func (fileSystem *fileSystem) confirmMovesByParent(directory client.Inode) {
 	go func() {
 		defer close(checked)
 		var checks sync.WaitGroup
-		for moved, name := range fileSystem.tree.listUnconfirmedMoves(directory) {
+		for moved, name := range fileSystem.tree.ListUnconfirmedMoves(directory) {
 			checks.Go(func() {
 				if cache.kernel.CheckParent(cache.getNodeID(moved), cache.getNodeID(name.Directory)) == nil {
-					fileSystem.tree.confirmMove(moved, name)
+					fileSystem.tree.ConfirmMove(moved, name)
 				}
 			})
 		}
@@ -114,8 +115,8 @@ func (fileSystem *fileSystem) watchMove(directory client.Inode, name client.Name
 
 // confirmMove is called when the kernel has an entry for name. After a failed move, that can be from a later lookup with another result.
 func (fileSystem *fileSystem) confirmMove(directory client.Inode, name client.Name) {
-	if fileSystem.names.getInode(name) == directory {
-		fileSystem.tree.confirmMove(directory, name)
+	if fileSystem.names.GetInode(name) == directory {
+		fileSystem.tree.ConfirmMove(directory, name)
 	}
 }
 
@@ -123,7 +124,7 @@ func (fileSystem *fileSystem) confirmMove(directory client.Inode, name client.Na
 // under another parent first, and reports false if that is blocked or the node is in use.
 func (handler *handler) placeDirectory(directory client.Inode, name client.Name) bool {
 	cache := handler.cache
-	old, isClaimed := handler.tree.claimPosition(directory, name)
+	old, isClaimed := handler.tree.ClaimPosition(directory, name)
 	if isClaimed {
 		return true
 	}
@@ -132,25 +133,25 @@ func (handler *handler) placeDirectory(directory client.Inode, name client.Name)
 	go func() {
 		defer close(evicted)
 		// If the old name has another inode, its lookup has already dropped the entry of directory.
-		if handler.names.getInode(old.name) == directory {
-			cache.names.notifyEntry(old.name, entryGrant{}, false)
+		if handler.names.GetInode(old.Name) == directory {
+			cache.names.notifyEntry(old.Name, entryGrant{}, false)
 		}
 	}()
 	if wait.UntilClosed(evicted, time.Until(deadline)) && !cache.isInKernel(directory) {
-		wait.UntilClosed(old.forgotten, time.Until(deadline))
+		wait.UntilClosed(old.Forgotten, time.Until(deadline))
 	}
-	_, isClaimed = handler.tree.claimPosition(directory, name)
+	_, isClaimed = handler.tree.ClaimPosition(directory, name)
 	return isClaimed
 }
 
 // getDirectoryMove returns a function that records the move of the directory at name, if it is one.
 // The kernel has just looked the name up; see prepareRename.
 func (handler *handler) getDirectoryMove(name client.Name) (moveTo func(client.Name)) {
-	inode := handler.names.getInode(name)
-	handler.tree.invalidatePositions(name, inode)
+	inode := handler.names.GetInode(name)
+	handler.tree.InvalidatePositions(name, inode)
 	if inode != 0 {
-		return func(target client.Name) { handler.tree.moveDirectory(inode, target) }
+		return func(target client.Name) { handler.tree.MoveDirectory(inode, target) }
 	}
-	identity := handler.aliases.findAlias(name)
-	return func(target client.Name) { handler.aliases.moveAlias(identity, target) }
+	identity := handler.aliases.FindAlias(name)
+	return func(target client.Name) { handler.aliases.MoveAlias(identity, target) }
 }

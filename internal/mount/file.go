@@ -35,7 +35,7 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 		return getStatus(err)
 	}
 	if flags&syscall.O_TRUNC != 0 {
-		handler.cache.mappings.evictOtherIdentity(handler.aliases.getInode(inode), inode)
+		handler.cache.mappings.evictOtherIdentity(handler.aliases.GetInode(inode), inode)
 		if err := handler.checkWritable(); err != nil {
 			return getStatus(err)
 		}
@@ -54,7 +54,7 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 	var handle *client.Handle
 	var attributes client.Attributes
 	if err := handler.cache.pages.orderOpen(inode, flags, func() (err error) {
-		handle, attributes, err = handler.inodes.Open(handler.ctx, handler.aliases.getInode(inode), flags)
+		handle, attributes, err = handler.inodes.Open(handler.ctx, handler.aliases.GetInode(inode), flags)
 		return err
 	}); err != nil {
 		return getStatus(err)

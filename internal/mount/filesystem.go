@@ -11,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/dentry"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
@@ -21,9 +22,9 @@ type fileSystem struct {
 	metrics      *metrics
 	table        *supervisor.HandleTable
 	cache        *kernelCache
-	names        *nameHistory
-	aliases      *aliasTable
-	tree         *directoryTree
+	names        *dentry.History
+	aliases      *dentry.AliasTable
+	tree         *dentry.Tree
 	files        *fileTable
 	directories  *directoryTable
 	retentions   *retentionTable
@@ -61,9 +62,9 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		metrics:      metrics,
 		table:        table,
 		cache:        cache,
-		names:        newNameHistory(table, cache.isInKernel),
-		aliases:      newAliasTable(table),
-		tree:         newDirectoryTree(table),
+		names:        dentry.NewHistory(table, retentionTime, cache.isInKernel),
+		aliases:      dentry.NewAliasTable(table),
+		tree:         dentry.NewTree(table, dentry.MoveTimeouts{Lock: directoryLockTimeout, Quiet: mutationQuietTime, Retry: renameRetryTimeout}),
 		files:        newFileTable(table),
 		directories:  newDirectoryTable(),
 		retentions:   newRetentionTable(table),
@@ -135,12 +136,12 @@ type request struct {
 
 // getInode returns the inode to pass to the client.
 func (handler *handler) getInode(nodeID uint64) client.Inode {
-	return handler.aliases.getInode(handler.cache.getIdentity(nodeID))
+	return handler.aliases.GetInode(handler.cache.getIdentity(nodeID))
 }
 
 // getAttributes accepts an alias.
 func (fileSystem *fileSystem) getAttributes(ctx context.Context, identity client.Inode) (client.Attributes, error) {
-	return fileSystem.inodes.GetAttributes(ctx, fileSystem.aliases.getInode(identity))
+	return fileSystem.inodes.GetAttributes(ctx, fileSystem.aliases.GetInode(identity))
 }
 
 // getStatus converts an error of the client. It never yields ENOSYS, which would

@@ -74,7 +74,7 @@ func (file *openFile) getHandle(ctx context.Context, fileSystem *fileSystem) (*c
 	if file.isLost {
 		return nil, errStateLost
 	}
-	handle, _, err := fileSystem.inodes.Open(ctx, fileSystem.aliases.getInode(file.inode), file.flags&openFlagsMask&^syscall.O_TRUNC)
+	handle, _, err := fileSystem.inodes.Open(ctx, fileSystem.aliases.GetInode(file.inode), file.flags&openFlagsMask&^syscall.O_TRUNC)
 	if errors.Is(err, syscall.ESTALE) {
 		return nil, fmt.Errorf("inode %d was deleted while the mount daemon was restarted: %w", file.inode, syscall.EIO)
 	} else if err != nil {
@@ -194,7 +194,7 @@ func (table *fileTable) retainInheritedFiles(inodes *client.InodeClient) {
 func (table *fileTable) addFile(inode client.Inode, flags int, handle *client.Handle) (*openFile, error) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	index, err := allocateIndex(&table.freeIndexes, table.shared.AddSlot)
+	index, err := supervisor.AllocateIndex(&table.freeIndexes, table.shared.AddSlot)
 	if err != nil {
 		return nil, err
 	}
@@ -207,19 +207,6 @@ func (table *fileTable) addFile(inode client.Inode, flags int, handle *client.Ha
 	file.slot.NodeID.Store(uint64(inode))
 	table.files[index] = file
 	return file, nil
-}
-
-// allocateIndex takes a free index of a shared table, or adds one.
-func allocateIndex(freeIndexes *[]int, addIndex func() (int, bool)) (int, error) {
-	if count := len(*freeIndexes); count > 0 {
-		index := (*freeIndexes)[count-1]
-		*freeIndexes = (*freeIndexes)[:count-1]
-		return index, nil
-	}
-	if index, isAdded := addIndex(); isAdded {
-		return index, nil
-	}
-	return 0, syscall.ENFILE
 }
 
 // getFile returns nil if number is not an open file.

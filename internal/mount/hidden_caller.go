@@ -46,7 +46,7 @@ func (cache *attributeCache) getCheckedPermissions(identity client.Inode) permis
 func (handler *handler) listPassedChecks(header *fuse.InHeader, names []client.Name) []passedCheck {
 	const entryAccess = posix.AccessWrite | posix.AccessExecute
 	newCheck := func(identity client.Inode, access uint32) passedCheck {
-		return passedCheck{handler.aliases.getInode(identity), handler.cache.attributes.getCheckedPermissions(identity), access}
+		return passedCheck{handler.aliases.GetInode(identity), handler.cache.attributes.getCheckedPermissions(identity), access}
 	}
 	identity := handler.cache.getIdentity(header.NodeId)
 	switch {
@@ -61,7 +61,7 @@ func (handler *handler) listPassedChecks(header *fuse.InHeader, names []client.N
 	for _, name := range names {
 		directory := newCheck(name.Directory, entryAccess)
 		checks = append(checks, directory)
-		resolved := cmp.Or(handler.names.getInode(name), handler.aliases.findAlias(name))
+		resolved := cmp.Or(handler.names.GetInode(name), handler.aliases.FindAlias(name))
 		if resolved == 0 {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/dentry"
 )
 
 // chooseIdentity returns the node for the reply to a thread's lookup. It is the
@@ -20,9 +21,9 @@ import (
 //   - do_renameat2 fails without a request if the kernel has one name above the other; see hasNestedNode.
 func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32, sequence uint64) (client.Inode, error) {
 	if entry.IsDirectory() && handler.hasNestedNode(name, entry.Inode) && handler.mayServeRename(name, threadID) {
-		return handler.aliases.addAlias(alias{inode: entry.Inode, name: name, fileType: syscall.S_IFDIR, isSingleUse: true})
+		return handler.aliases.AddAlias(dentry.Alias{Inode: entry.Inode, Name: name, FileType: syscall.S_IFDIR, IsSingleUse: true})
 	}
-	if identity := handler.aliases.reuseAlias(entry.Inode, name); identity != 0 {
+	if identity := handler.aliases.ReuseAlias(entry.Inode, name); identity != 0 {
 		return identity, nil
 	}
 	identity, err := handler.guardRenameTarget(name, entry, threadID, sequence)
@@ -34,40 +35,40 @@ func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, th
 
 // recordName notes that the reply out resolves name to identity. found is nil if the request has created name.
 func (handler *handler) recordName(name client.Name, identity client.Inode, found *client.Entry, out *fuse.EntryOut) {
-	if isAlias(identity) {
-		handler.names.detachName(name)
+	if dentry.IsAlias(identity) {
+		handler.names.DetachName(name)
 		return
 	}
-	handler.aliases.unlistName(name)
+	handler.aliases.UnlistName(name)
 	if found == nil {
-		handler.names.addCreatedName(name, identity)
-	} else if sequence, possibleLinks := handler.names.addName(name, found, out.EntryTimeout()); possibleLinks != nil {
+		handler.names.AddCreatedName(name, identity)
+	} else if sequence, possibleLinks := handler.names.AddName(name, found, out.EntryTimeout()); possibleLinks != nil {
 		handler.confirmLinks(possibleLinks, *found, sequence)
 	}
 }
 
 // recordAbsence notes that a reply resolves name to no node.
 func (handler *handler) recordAbsence(name client.Name) {
-	handler.names.detachName(name)
-	handler.aliases.unlistName(name)
+	handler.names.DetachName(name)
+	handler.aliases.UnlistName(name)
 }
 
 // getResolvedInode returns the inode that the last reply resolved name to, or 0.
 func (handler *handler) getResolvedInode(name client.Name) client.Inode {
-	if inode := handler.names.getInode(name); inode != 0 {
+	if inode := handler.names.GetInode(name); inode != 0 {
 		return inode
 	}
-	return handler.aliases.getInode(handler.aliases.findAlias(name))
+	return handler.aliases.GetInode(handler.aliases.FindAlias(name))
 }
 
 // getPath returns the kernel's path from the root of the mount to identity, or "" if that is unknown.
 func (fileSystem *fileSystem) getPath(identity client.Inode) string {
 	root := client.Inode(fileSystem.cache.root.Load())
-	if path := fileSystem.tree.getPath(identity, root); path != "" {
+	if path := fileSystem.tree.GetPath(identity, root); path != "" {
 		return path
 	}
-	if name, isKnown := fileSystem.names.getLatestName(identity); isKnown {
-		if parentPath := fileSystem.tree.getPath(name.Directory, root); parentPath != "" {
+	if name, isKnown := fileSystem.names.GetLatestName(identity); isKnown {
+		if parentPath := fileSystem.tree.GetPath(name.Directory, root); parentPath != "" {
 			return parentPath + "/" + name.Name
 		}
 	}
@@ -77,9 +78,9 @@ func (fileSystem *fileSystem) getPath(identity client.Inode) string {
 // removeTarget runs a mutation that removes or replaces name. vfs_rmdir and vfs_rename mark the directory that they have
 // looked up as dead, whichever one the mutation removes. So if that one has another name by now, the kernel must repeat the call.
 func (handler *handler) removeTarget(ctx context.Context, name client.Name, mutate func(context.Context) error) error {
-	expected := handler.names.getInode(name)
-	if !handler.tree.hasPosition(expected) {
-		expected = handler.aliases.findReusedInode(name)
+	expected := handler.names.GetInode(name)
+	if !handler.tree.HasPosition(expected) {
+		expected = handler.aliases.FindReusedInode(name)
 	}
 	if expected == 0 {
 		return mutate(ctx)
@@ -99,8 +100,8 @@ func (handler *handler) removeTarget(ctx context.Context, name client.Name, muta
 // has changed a directory, and a mutation does not wait for this mount's own recalls.
 func (handler *handler) revokeAliasedNames() {
 	for _, name := range handler.reply.mutatedNames {
-		if isAlias(name.Directory) {
-			name.Directory = handler.aliases.getInode(name.Directory)
+		if dentry.IsAlias(name.Directory) {
+			name.Directory = handler.aliases.GetInode(name.Directory)
 			handler.cache.Invalidate(client.Invalidation{Names: []client.Name{name}, Listings: []client.Inode{name.Directory}, IsOwn: true})
 		}
 	}

@@ -132,7 +132,7 @@ func isNotified(err error) bool {
 // A read does not wait for this mount's own recalls, so it can see a change before Invalidate has notified the kernel.
 // The kernel passes such a reply to its caller even if it discards it, and would then serve its older copy again.
 func (fileSystem *fileSystem) finishRecall(identity client.Inode) {
-	if inode := fileSystem.aliases.getInode(identity); fileSystem.inodes.IsInvalidating(inode) {
+	if inode := fileSystem.aliases.GetInode(identity); fileSystem.inodes.IsInvalidating(inode) {
 		fileSystem.cache.attributes.expireAttributes(inode)
 	}
 }

@@ -46,7 +46,7 @@ func (state *linkState) noteReply(reply *reply, attributes *client.Attributes, n
 
 // beginLinkRemoval precedes a request that removes or replaces name. end must follow it.
 func (handler *handler) beginLinkRemoval(name client.Name) (end func()) {
-	cache, inode := handler.cache, handler.names.getInode(name)
+	cache, inode := handler.cache, handler.names.GetInode(name)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node := cache.nodes.active[inode]

@@ -125,7 +125,7 @@ func (table *lockTable) storeRangesLocked(inode client.Inode, owner lockOwner, r
 		if _, isStored := held.indexes[entry]; isStored {
 			continue
 		}
-		index, _ := allocateIndex(&table.freeIndexes, func() (int, bool) {
+		index, _ := supervisor.AllocateIndex(&table.freeIndexes, func() (int, bool) {
 			table.entryCount++
 			return table.entryCount - 1, true
 		})

@@ -103,7 +103,7 @@ func (fileSystem *fileSystem) getFileInode(file *openFile) client.Inode {
 	if handle := file.handle.Load(); handle != nil {
 		return handle.Inode()
 	}
-	return fileSystem.aliases.getInode(file.inode)
+	return fileSystem.aliases.GetInode(file.inode)
 }
 
 // markLostWrites records that writes which the kernel has accepted for file will never be stored. Its slot must be dirty.

@@ -221,7 +221,7 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 	cache, mapping := fileSystem.cache, &node.pages.mapping
 	for isNeeded := true; isNeeded; {
 		held, end := context.WithCancel(context.Background())
-		pin, err := fileSystem.inodes.PinWriteLease(context.Background(), fileSystem.aliases.getInode(inode), end)
+		pin, err := fileSystem.inodes.PinWriteLease(context.Background(), fileSystem.aliases.GetInode(inode), end)
 		if err != nil {
 			cache.mappings.failWaiters(mapping, err)
 			end()

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/dentry"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
@@ -22,7 +23,7 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 	timeout, _ := handler.cache.attributes.grantAttributes(&handler.reply, identity, &entry.Attributes, 1)
 	out.SetAttrTimeout(timeout)
 	encodeAttributes(&entry.Attributes, &out.Attr)
-	if out.IsFifo() && !isAlias(identity) {
+	if out.IsFifo() && !dentry.IsAlias(identity) {
 		if err := handler.retentions.addReferences(handler.inodes, retentionKey{node: identity}, identity, 1); err != nil {
 			handler.logger.Warn("an open FIFO may be collected after its unlink", "inode", identity, "error", err)
 		}
@@ -31,7 +32,7 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
-	sequence := handler.names.getSequence()
+	sequence := handler.names.GetSequence()
 	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
 	// The reply sets the size that open files read and seek with, and the owner that some calls check.
 	if err == nil && (entry.ValidUntil.IsZero() && handler.cache.pages.isOpen(entry.Inode) || entry.IsOutdated && mayCheckCachedOwner(header)) {
@@ -60,7 +61,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 		return getStatus(err)
 	}
 	handler.fillEntry(identity, &entry, out)
-	if !isAlias(identity) {
+	if !dentry.IsAlias(identity) {
 		out.SetEntryTimeout(handler.cache.names.grantEntry(&handler.reply, key, &entry))
 	}
 	handler.recordName(key, identity, &entry, out)
@@ -71,12 +72,12 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 func (handler *handler) Forget(nodeID, lookupCount uint64) {
 	identity := handler.cache.getIdentity(nodeID)
 	handler.cache.forgetNode(identity, lookupCount)
-	if isAlias(identity) {
-		handler.aliases.forgetAlias(identity, lookupCount)
+	if dentry.IsAlias(identity) {
+		handler.aliases.ForgetAlias(identity, lookupCount)
 	} else {
-		handler.names.forgetNode(identity, lookupCount)
+		handler.names.ForgetNode(identity, lookupCount)
 		handler.retentions.removeReferences(retentionKey{node: identity}, lookupCount, handler.cache.isInKernel)
-		handler.tree.forgetDirectory(identity, lookupCount)
+		handler.tree.ForgetDirectory(identity, lookupCount)
 	}
 }
 
@@ -97,7 +98,7 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 		return handler.getMutationStatus(header, err)
 	}
 	handler.cache.names.forgetEntry(key)
-	handler.names.removeName(key)
+	handler.names.RemoveName(key)
 	return fuse.OK
 }
 
@@ -113,7 +114,7 @@ func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fus
 		}
 		identity = entry.Inode
 		if entry.IsDirectory() && !handler.placeDirectory(entry.Inode, key) {
-			if identity, err = handler.aliases.addAlias(alias{inode: entry.Inode, name: key, fileType: syscall.S_IFDIR, isSingleUse: true}); err != nil {
+			if identity, err = handler.aliases.AddAlias(dentry.Alias{Inode: entry.Inode, Name: key, FileType: syscall.S_IFDIR, IsSingleUse: true}); err != nil {
 				return err
 			}
 		}

@@ -62,7 +62,7 @@ func (handler *handler) getChangeContext(input *fuse.SetAttrIn, identity client.
 	header := input.InHeader
 	if uid, hasUID := input.GetUID(); hasUID && uid != 0 && header.Uid == 0 && threadinfo.ReadStatus(header.Pid) == "" {
 		// Only CAP_CHOWN lets a caller give an inode to another user. Other callers may have it only in a user namespace.
-		return client.WithCaller(handler.ctx, client.Caller{UID: header.Uid, Groups: []uint32{header.Gid}, ApprovedInodes: []client.Inode{handler.aliases.getInode(identity)}})
+		return client.WithCaller(handler.ctx, client.Caller{UID: header.Uid, Groups: []uint32{header.Gid}, ApprovedInodes: []client.Inode{handler.aliases.GetInode(identity)}})
 	}
 	// setattr_prepare removes the set-group-ID bit from the request of a caller outside the inode's group.
 	if mode, hasMode := input.GetMode(); hasMode && mode&syscall.S_ISGID != 0 && threadinfo.ReadStatus(header.Pid) == "" {

@@ -94,9 +94,9 @@ func (handler *handler) addClearing(inode client.Inode, change *client.Attribute
 	}
 	change.RetainingGroups = handler.getRetainingGroups(0)
 	if latest, _ := handler.cache.attributes.getPermissions(inode); change.RetainingGroups.Excludes(latest.gid) {
-		change.RetainingGroups = handler.addMappedGroup(change.RetainingGroups, handler.aliases.getInode(inode))
+		change.RetainingGroups = handler.addMappedGroup(change.RetainingGroups, handler.aliases.GetInode(inode))
 		// The bit may be in a buffered mode, which RetainingGroups does not affect. After an error the commit decides alone.
-		current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.getInode(inode))
+		current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.GetInode(inode))
 		change.ClearsSetGroupID = err == nil && change.RetainingGroups.Excludes(current.GID)
 	}
 	return change.ClearsSetGroupID || posix.ClearPrivileges(mode) != mode
@@ -107,7 +107,7 @@ func (handler *handler) addClearing(inode client.Inode, change *client.Attribute
 func (handler *handler) clearPrivileges(inode client.Inode) error {
 	change := client.AttributeChange{IsBufferable: true}
 	if handler.addClearing(inode, &change) {
-		attributes, err := handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), change)
+		attributes, err := handler.inodes.SetAttributes(handler.ctx, handler.aliases.GetInode(inode), change)
 		if err != nil {
 			return err
 		}
@@ -121,11 +121,11 @@ func (handler *handler) clearPrivileges(inode client.Inode) error {
 func (handler *handler) addEmptyChown(inode client.Inode, change *client.AttributeChange) error {
 	if mode, _ := handler.cache.attributes.getModeAndParent(inode); mode&syscall.S_IFMT == syscall.S_IFREG {
 		// Another mount may have buffered a mode with such bits.
-		if err := handler.inodes.RecallWriters(handler.ctx, handler.aliases.getInode(inode)); err != nil {
+		if err := handler.inodes.RecallWriters(handler.ctx, handler.aliases.GetInode(inode)); err != nil {
 			return err
 		}
 	}
-	current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.getInode(inode))
+	current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.GetInode(inode))
 	if err == nil && !current.IsDirectory() {
 		handler.addClearing(inode, change)
 		change.ClearsSetGroupID = current.Mode&syscall.S_ISGID != 0 && change.RetainingGroups.Excludes(current.GID)

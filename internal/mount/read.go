@@ -64,7 +64,7 @@ func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer
 		return size, err
 	}
 	fetchTime := time.Now()
-	attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
+	attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.GetInode(file.inode))
 	if err != nil {
 		return 0, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/dentry"
 )
 
 // recallBucketCount is the size of the hash table of recent invalidations. A collision costs one zero timeout.
@@ -60,7 +61,7 @@ func (log *recallLog) willRecall(reply *reply, inode client.Inode, attributes *c
 
 // grantTimeout returns the timeout that reply may give to key, and notes the time of its first grant.
 func (log *recallLog) grantTimeout(reply *reply, key client.Name, validUntil, now time.Time) time.Duration {
-	if log.isStopped || isAlias(key.Directory) || !validUntil.After(now.Add(replySlack)) || log.overlaps(reply, key) {
+	if log.isStopped || dentry.IsAlias(key.Directory) || !validUntil.After(now.Add(replySlack)) || log.overlaps(reply, key) {
 		return 0
 	}
 	if reply.firstGrantTime.IsZero() {

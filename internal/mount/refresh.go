@@ -86,7 +86,7 @@ func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 		return
 	}
 	fetchTime := time.Now()
-	attributes, err := handler.inodes.GetAttributes(handler.ctx, handler.aliases.getInode(file.inode))
+	attributes, err := handler.inodes.GetAttributes(handler.ctx, handler.aliases.GetInode(file.inode))
 	if err != nil {
 		return
 	}
@@ -115,7 +115,7 @@ func (handler *handler) raiseBeyondExcess(file *openFile, end uint64) error {
 		return nil
 	}
 	fetchTime := time.Now()
-	attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
+	attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.GetInode(file.inode))
 	if err != nil {
 		return err
 	}

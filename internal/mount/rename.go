@@ -26,7 +26,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		return fuse.EINVAL
 	}
 	recordRefusal := func(err error) {
-		handler.recordRefusal(input.Pid, handler.aliases.getInode(handler.names.getInode(source)), client.Name{Directory: handler.getInode(input.NodeId), Name: oldName}, err)
+		handler.recordRefusal(input.Pid, handler.aliases.GetInode(handler.names.GetInode(source)), client.Name{Directory: handler.getInode(input.NodeId), Name: oldName}, err)
 	}
 	if err := handler.checkWritable(); err != nil {
 		defer handler.noteDirectoryLocks(source.Directory, target.Directory)()
@@ -37,12 +37,12 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	defer handler.noteDirectoryLocks(source.Directory, target.Directory)()
 	expiry, needsRetry := handler.cache.names.prepareRename(input.Pid, movedNames)
 	if needsRetry {
-		handler.tree.noteRefusedRename()
+		handler.tree.NoteRefusedRename()
 		return fuse.Status(syscall.ESTALE)
 	}
 	defer handler.cache.names.endRefusal(input.Pid, movedNames)
 	moveSource, moveTarget := handler.getDirectoryMove(source), handler.getDirectoryMove(target)
-	sourceInode, targetInode := handler.names.getInode(source), handler.names.getInode(target)
+	sourceInode, targetInode := handler.names.GetInode(source), handler.names.GetInode(target)
 	ctx := handler.withCaller(&input.InHeader, source, target)
 	time.Sleep(time.Until(expiry))
 	if handler.isRestart {
@@ -69,13 +69,13 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	}
 	for _, name := range [...]client.Name{source, target} {
 		handler.cache.names.forgetEntry(name)
-		handler.names.removeName(name)
+		handler.names.RemoveName(name)
 	}
-	if !handler.tree.hasPosition(sourceInode) {
-		handler.names.addMovedName(target, sourceInode)
+	if !handler.tree.HasPosition(sourceInode) {
+		handler.names.AddMovedName(target, sourceInode)
 	}
-	if flags == client.RenameExchange && !handler.tree.hasPosition(targetInode) {
-		handler.names.addMovedName(source, targetInode)
+	if flags == client.RenameExchange && !handler.tree.HasPosition(targetInode) {
+		handler.names.AddMovedName(source, targetInode)
 	}
 	return fuse.OK
 }

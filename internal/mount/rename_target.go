@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/dentry"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/volume"
@@ -29,7 +30,7 @@ var errNameChanged = errors.New("the name changed during its lookup")
 // sequence is that of the history before the lookup.
 func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry, threadID uint32, sequence uint64) (client.Inode, error) {
 	inode := entry.Inode
-	sources, hasUnknown := handler.names.getSources(name, entry)
+	sources, hasUnknown := handler.names.GetSources(name, entry)
 	if len(sources) == 0 && !hasUnknown || handler.reply.opcode != fusedev.OpcodeLookup || isSupervisorThread(threadID) {
 		return inode, nil
 	}
@@ -45,43 +46,43 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	defer cancel()
 	if !hasUnknown && (len(sources) == 0 || handler.areLinks(ctx, sources, entry)) {
 		if !isVisible {
-			handler.names.addBarrier(name, inode, sequence)
+			handler.names.AddBarrier(name, inode, sequence)
 		}
 		return inode, nil
 	}
-	added := alias{inode: inode, name: name, fileType: entry.Mode & syscall.S_IFMT, isSingleUse: true}
+	added := dentry.Alias{Inode: inode, Name: name, FileType: entry.Mode & syscall.S_IFMT, IsSingleUse: true}
 	if isVisible {
-		return handler.aliases.addAlias(added)
+		return handler.aliases.AddAlias(added)
 	}
 
-	added.barrierSequence = sequence
+	added.BarrierSequence = sequence
 	switch {
 	// isRevalidation can wait, and meanwhile the sources' directories can get other holders.
 	case handler.excludesRenames(name.Directory) || handler.excludesSources(name, entry) || handler.isRevalidation(name) || handler.excludesSources(name, entry):
-		handler.names.addBarrier(name, inode, added.barrierSequence)
+		handler.names.AddBarrier(name, inode, added.BarrierSequence)
 		return inode, nil
 	case !handler.isRepeatingLookup && handler.isNameChanged(name, inode):
 		// An outdated alias would spend the caller's retry, whose lookup would then have a new conflict.
 		return 0, errNameChanged
-	case added.fileType == syscall.S_IFSOCK && handler.getResolvedInode(name) == 0:
+	case added.FileType == syscall.S_IFSOCK && handler.getResolvedInode(name) == 0:
 		// connect repeats only its path walk. Without an entry for the name, this lookup holds the directory lock.
-		handler.names.addBarrier(name, inode, added.barrierSequence)
+		handler.names.AddBarrier(name, inode, added.BarrierSequence)
 		handler.cache.names.noteSpentRetry(threadID)
 		return 0, syscall.ESTALE
 	}
-	added.lookupTime = time.Now()
-	return handler.aliases.addAlias(added)
+	added.LookupTime = time.Now()
+	return handler.aliases.AddAlias(added)
 }
 
 // isNameChanged reports whether name is known to be absent or to hold another inode.
 func (handler *handler) isNameChanged(name client.Name, inode client.Inode) bool {
-	current, err := handler.inodes.LookupName(handler.ctx, handler.aliases.getInode(name.Directory), name.Name)
+	current, err := handler.inodes.LookupName(handler.ctx, handler.aliases.GetInode(name.Directory), name.Name)
 	return errors.Is(err, syscall.ENOENT) || err == nil && current.Inode != inode
 }
 
 // excludesSources reports whether the locks of other directories show that no rename to target holds the inode of entry as its source.
 func (fileSystem *fileSystem) excludesSources(target client.Name, entry *client.Entry) bool {
-	sources, hasUnknown := fileSystem.names.getSources(target, entry)
+	sources, hasUnknown := fileSystem.names.GetSources(target, entry)
 	if hasUnknown || slices.ContainsFunc(sources, func(source client.Name) bool { return source.Directory == target.Directory }) {
 		return false
 	}
@@ -100,12 +101,12 @@ func (fileSystem *fileSystem) excludesSources(target client.Name, entry *client.
 
 // areLinks reports whether all names held the inode of entry at the time of its lookup. A rename between two links rightly does nothing.
 func (fileSystem *fileSystem) areLinks(ctx context.Context, names []client.Name, entry *client.Entry) bool {
-	if getLinkStamp(entry) == 0 {
+	if dentry.GetLinkStamp(entry) == 0 {
 		return false
 	}
 	for _, name := range names {
-		other, err := fileSystem.inodes.LookupName(ctx, fileSystem.aliases.getInode(name.Directory), name.Name)
-		if err != nil || other.Inode != entry.Inode || getLinkStamp(&other) != getLinkStamp(entry) {
+		other, err := fileSystem.inodes.LookupName(ctx, fileSystem.aliases.GetInode(name.Directory), name.Name)
+		if err != nil || other.Inode != entry.Inode || dentry.GetLinkStamp(&other) != dentry.GetLinkStamp(entry) {
 			return false
 		}
 	}
@@ -125,7 +126,7 @@ func (fileSystem *fileSystem) confirmLinks(names []client.Name, entry client.Ent
 		defer cancel()
 		for _, name := range names {
 			if fileSystem.areLinks(ctx, []client.Name{name}, &entry) {
-				fileSystem.names.addBarrier(name, entry.Inode, sequence)
+				fileSystem.names.AddBarrier(name, entry.Inode, sequence)
 			}
 		}
 		<-fileSystem.linkChecks
@@ -141,22 +142,22 @@ const ownNodeFields = fuse.FATTR_SIZE | fuse.FATTR_UID | fuse.FATTR_GID
 // No regular file is ever opened or truncated through an alias, so each has one page cache.
 func (handler *handler) redirectAlias(header *fuse.InHeader) error {
 	identity := client.Inode(header.NodeId)
-	if !isAlias(identity) || header.Opcode != fusedev.OpcodeOpen && header.Opcode != fusedev.OpcodeSetAttr && header.Opcode != fusedev.OpcodeGetAttr {
+	if !dentry.IsAlias(identity) || header.Opcode != fusedev.OpcodeOpen && header.Opcode != fusedev.OpcodeSetAttr && header.Opcode != fusedev.OpcodeGetAttr {
 		return nil
 	}
-	used := handler.aliases.takeBarrier(identity)
-	if used.barrierSequence != 0 {
-		handler.names.addBarrier(used.name, used.inode, used.barrierSequence)
-		handler.names.noteLockHolder(used.name.Directory, used.lookupTime)
+	used := handler.aliases.TakeBarrier(identity)
+	if used.BarrierSequence != 0 {
+		handler.names.AddBarrier(used.Name, used.Inode, used.BarrierSequence)
+		handler.names.NoteLockHolder(used.Name.Directory, used.LookupTime)
 	}
 	var isRefused bool
-	switch used.fileType {
+	switch used.FileType {
 	case syscall.S_IFREG:
 		isRefused = header.Opcode == fusedev.OpcodeOpen || header.Opcode == fusedev.OpcodeSetAttr && (*fuse.SetAttrIn)(unsafe.Pointer(header)).Valid&ownNodeFields != 0
 	case syscall.S_IFLNK:
 	default:
 		// The kernel uses these types without an OPEN. The retry of a call on a descriptor has the same node, so only one request fails.
-		isRefused = used.barrierSequence != 0
+		isRefused = used.BarrierSequence != 0
 	}
 	if !isRefused {
 		return nil

@@ -63,7 +63,7 @@ func (table *retentionTable) addReferences(inodes *client.InodeClient, key reten
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	if table.retentions[key] == nil {
-		index, err := allocateIndex(&table.freeIndexes, table.shared.AddRetentionSlot)
+		index, err := supervisor.AllocateIndex(&table.freeIndexes, table.shared.AddRetentionSlot)
 		if err != nil {
 			return err
 		}

@@ -122,7 +122,7 @@ func (server *server) addReaderLocked() error {
 	if len(server.workers) == supervisor.MaxRequestCount {
 		return nil
 	}
-	prefixIndex, err := allocateIndex(&server.freePrefixIndexes, server.fileSystem.table.AddRequestPrefix)
+	prefixIndex, err := supervisor.AllocateIndex(&server.freePrefixIndexes, server.fileSystem.table.AddRequestPrefix)
 	if err != nil {
 		return fmt.Errorf("allocate a request prefix: %w", err)
 	}

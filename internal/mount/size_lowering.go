@@ -46,7 +46,7 @@ func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease,
 		}
 		if size == 0 {
 			// The size must not become the offset of the fill, which can lie inside a later record.
-			attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
+			attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.GetInode(file.inode))
 			if err != nil {
 				return 0, err
 			} else if attributes.Size > end {
@@ -308,7 +308,7 @@ func (cache *sizeCache) getReloadSize(inode client.Inode, threadID uint32) (uint
 // answerLowering waits for no drop, which the fill would block. So its reply must raise nothing, and has no timeout.
 func (handler *handler) answerLowering(inode client.Inode, size uint64, out *fuse.AttrOut) error {
 	for isUnchanged := false; !isUnchanged; handler.reply.fetchTime = time.Now() {
-		attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(inode))
+		attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.GetInode(inode))
 		if err != nil {
 			return err
 		}

@@ -43,7 +43,7 @@ func (handler *handler) pinMappableFile(inode client.Inode) (*client.LeaseHold, 
 	if !handler.hasMappableFile(inode) {
 		return nil, nil
 	}
-	return handler.inodes.HoldWriteLease(handler.ctx, handler.aliases.getInode(inode))
+	return handler.inodes.HoldWriteLease(handler.ctx, handler.aliases.GetInode(inode))
 }
 
 // pinSize precedes the read of the attributes for a SETATTR or LINK. The result must be called before the reply.
@@ -98,7 +98,7 @@ func (cache *sizeCache) waitForLockHolder(target supervisor.Target, node *node) 
 func (handler *handler) noteLockedInodes(header *fuse.InHeader, request []byte) {
 	body := request[unsafe.Sizeof(*header):]
 	findInode := func(directoryID uint64, name []byte) client.Inode {
-		return handler.names.getInode(handler.getName(directoryID, unix.ByteSliceToString(name)))
+		return handler.names.GetInode(handler.getName(directoryID, unix.ByteSliceToString(name)))
 	}
 	var inodes [2]client.Inode
 	switch header.Opcode {

@@ -172,7 +172,7 @@ func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAt
 		return nil
 	}
 	// A real ftruncate must not succeed without effect because another mount's change of the size is still buffered.
-	if err := handler.inodes.RecallWriters(handler.ctx, handler.aliases.getInode(inode)); err != nil {
+	if err := handler.inodes.RecallWriters(handler.ctx, handler.aliases.GetInode(inode)); err != nil {
 		return err
 	}
 	attributes, err := handler.getAttributes(handler.ctx, inode)

@@ -53,7 +53,7 @@ func (worker *worker) serveSupervisorRequest(header *fuse.InHeader, size int) in
 			return worker.encodeStatus(header.Unique, fuse.ENOENT)
 		}
 		worker.cache.attributes.discardReplies(inode)
-		entry := fuse.EntryOut{NodeId: nodeID, Attr: fuse.Attr{Ino: uint64(worker.aliases.getInode(inode)), Mode: syscall.S_IFREG, Nlink: 1}}
+		entry := fuse.EntryOut{NodeId: nodeID, Attr: fuse.Attr{Ino: uint64(worker.aliases.GetInode(inode)), Mode: syscall.S_IFREG, Nlink: 1}}
 		entry.SetEntryTimeout(nodeDirectoryTimeout)
 		return encodeReply(worker, header, entry)
 	}

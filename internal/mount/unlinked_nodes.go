@@ -29,8 +29,8 @@ func (fileSystem *fileSystem) InspectCandidates(ctx context.Context, candidates 
 	}
 	cache, remaining := fileSystem.cache, make(map[client.Inode][]client.Name)
 	for _, inode := range candidates {
-		names, isComplete, isKnown := fileSystem.names.listNames(inode)
-		if !isKnown || fileSystem.tree.hasPosition(inode) || uint64(inode) == cache.root.Load() {
+		names, isComplete, isKnown := fileSystem.names.ListNames(inode)
+		if !isKnown || fileSystem.tree.HasPosition(inode) || uint64(inode) == cache.root.Load() {
 			continue
 		}
 		key, isPruned := retentionKey{node: inode}, fileSystem.pruneNode(uint64(inode)) == nil
@@ -77,7 +77,7 @@ func (cache *kernelCache) isHeldWithoutOpen(inode client.Inode) bool {
 func (fileSystem *fileSystem) evictNames(inode client.Inode, names []client.Name) {
 	cache := fileSystem.cache
 	for _, name := range names {
-		if fileSystem.names.getInode(name) == inode {
+		if fileSystem.names.GetInode(name) == inode {
 			cache.names.notifyEntry(name, entryGrant{}, false)
 		}
 	}

@@ -195,7 +195,7 @@ func (handler *handler) changeXattr(header *fuse.InHeader, name string, change f
 
 // clearCapabilities precedes the first write of file. For direct writes the kernel leaves that to the daemon.
 func (handler *handler) clearCapabilities(file *openFile) error {
-	inode := handler.aliases.getInode(file.inode)
+	inode := handler.aliases.GetInode(file.inode)
 	_, err := handler.inodes.GetXattr(handler.ctx, inode, posix.CapabilityXattr)
 	if err == nil {
 		err = handler.inodes.RemoveXattr(handler.ctx, inode, posix.CapabilityXattr)

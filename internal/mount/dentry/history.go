@@ -1,4 +1,4 @@
-package mount
+package dentry
 
 import (
 	"slices"
@@ -43,13 +43,15 @@ func (node *nodeNames) findName(name client.Name) int {
 	return slices.IndexFunc(node.names, func(served servedName) bool { return served.name == name })
 }
 
-// nameHistory records the names under which a rename may hold each node as its source. Time alone removes none.
+// History records the names under which a rename may hold each node as its source. Time alone removes none.
 // A name is removed by FORGET or by a local mutation. A barrier rules it out for one target, and
 // so does a mutation in its own or the target's directory after its timeout, because a rename holds both locks throughout.
 //
 // A conflict can cost the target its entry, and so the mounts on it. Barriers therefore last as long as their node.
-type nameHistory struct {
+type History struct {
 	isInKernel func(client.Inode) bool
+	// gracePeriod bounds the time by which an entry timeout in the kernel can outlast the daemon's record of it.
+	gracePeriod time.Duration
 
 	mu       sync.Mutex
 	sequence uint64
@@ -58,10 +60,11 @@ type nameHistory struct {
 	byName   map[client.Name]client.Inode
 }
 
-// newNameHistory adopts the name slots of previous daemons.
-func newNameHistory(shared *supervisor.HandleTable, isInKernel func(client.Inode) bool) *nameHistory {
+// NewHistory adopts the name slots of previous daemons.
+func NewHistory(shared *supervisor.HandleTable, gracePeriod time.Duration, isInKernel func(client.Inode) bool) *History {
 	slots, lastSequence := adoptNameSlots(shared)
-	history := &nameHistory{slots: slots, isInKernel: isInKernel, sequence: max(lastSequence, 1), byName: make(map[client.Name]client.Inode)}
+	history := &History{slots: slots, isInKernel: isInKernel, gracePeriod: gracePeriod, sequence: max(lastSequence, 1)}
+	history.byName = make(map[client.Name]client.Inode)
 	history.byInode, _ = simplelru.NewLRU(maxHistoryNodeCount, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
 		for _, served := range node.names {
 			history.unlistNameLocked(served.name, inode)
@@ -70,22 +73,22 @@ func newNameHistory(shared *supervisor.HandleTable, isInKernel func(client.Inode
 	return history
 }
 
-// getLinkStamp returns 0 unless the inode has several names. Every link, unlink and rename advances
+// GetLinkStamp returns 0 unless the inode has several names. Every link, unlink and rename advances
 // the change time, so two entries with the same stamp were links of the inode at the same time.
-func getLinkStamp(entry *client.Entry) int64 {
+func GetLinkStamp(entry *client.Entry) int64 {
 	if entry.IsDirectory() || entry.LinkCount <= 1 {
 		return 0
 	}
 	return entry.ChangeTime.UnixNano()
 }
 
-func (history *nameHistory) unlistNameLocked(name client.Name, inode client.Inode) {
+func (history *History) unlistNameLocked(name client.Name, inode client.Inode) {
 	if history.byName[name] == inode {
 		delete(history.byName, name)
 	}
 }
 
-func (history *nameHistory) getNodeLocked(inode client.Inode) *nodeNames {
+func (history *History) getNodeLocked(inode client.Inode) *nodeNames {
 	node, isKnown := history.byInode.Get(inode)
 	if isKnown {
 		return node
@@ -103,7 +106,7 @@ func (history *nameHistory) getNodeLocked(inode client.Inode) *nodeNames {
 }
 
 // listNameLocked moves or adds name to the end of node.names.
-func (history *nameHistory) listNameLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
+func (history *History) listNameLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
 	served := servedName{name: name}
 	if index := node.findName(name); index >= 0 {
 		served = node.names[index]
@@ -117,12 +120,12 @@ func (history *nameHistory) listNameLocked(name client.Name, inode client.Inode,
 	return &node.names[len(node.names)-1]
 }
 
-// addName records that the reply to a lookup or a listing resolves name to entry, with an entry timeout.
+// AddName records that the reply to a lookup or a listing resolves name to entry, with an entry timeout.
 // It returns the sequence of the reply, and the names that had no conflict before it and may be other links.
-func (history *nameHistory) addName(name client.Name, entry *client.Entry, timeout time.Duration) (sequence uint64, possibleLinks []client.Name) {
+func (history *History) AddName(name client.Name, entry *client.Entry, timeout time.Duration) (sequence uint64, possibleLinks []client.Name) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	inode, stamp := entry.Inode, getLinkStamp(entry)
+	inode, stamp := entry.Inode, GetLinkStamp(entry)
 	node := history.getNodeLocked(inode)
 	sources, hasUnknown := history.getSourcesLocked(name, entry, node)
 	if sequence = node.slot.Sequence.Load(); node.slot.LinkStamp.Load() == 0 {
@@ -145,7 +148,7 @@ func (history *nameHistory) addName(name client.Name, entry *client.Entry, timeo
 	served, expiry := history.addReferenceLocked(name, inode, node), time.Now()
 	served.replySequence, served.changeTime = sequence, max(served.changeTime, entry.ChangeTime.UnixNano())
 	if timeout > 0 {
-		expiry = expiry.Add(timeout + retentionTime)
+		expiry = expiry.Add(timeout + history.gracePeriod)
 	}
 	if expiry.After(served.expiry) {
 		served.expiry = expiry
@@ -153,21 +156,21 @@ func (history *nameHistory) addName(name client.Name, entry *client.Entry, timeo
 	return sequence, possibleLinks
 }
 
-// addCreatedName records that the reply to a mutation resolves name to inode. It has no timeout, so no rename takes its source from it.
-func (history *nameHistory) addCreatedName(name client.Name, inode client.Inode) {
+// AddCreatedName records that the reply to a mutation resolves name to inode. It has no timeout, so no rename takes its source from it.
+func (history *History) AddCreatedName(name client.Name, inode client.Inode) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	history.addReferenceLocked(name, inode, history.getNodeLocked(inode))
 }
 
-func (history *nameHistory) addReferenceLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
+func (history *History) addReferenceLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
 	node.slot.LookupCount.Add(1)
 	history.byName[name] = inode
 	return history.listNameLocked(name, inode, node)
 }
 
-// addMovedName records that a rename by this mount has moved an entry of inode to name, without a timeout.
-func (history *nameHistory) addMovedName(name client.Name, inode client.Inode) {
+// AddMovedName records that a rename by this mount has moved an entry of inode to name, without a timeout.
+func (history *History) AddMovedName(name client.Name, inode client.Inode) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	if node, isKnown := history.byInode.Peek(inode); isKnown {
@@ -176,8 +179,8 @@ func (history *nameHistory) addMovedName(name client.Name, inode client.Inode) {
 	}
 }
 
-// listNames returns names under which the kernel may have entries of inode. IsKnown is false if it has forgotten the node.
-func (history *nameHistory) listNames(inode client.Inode) (names []client.Name, isComplete, isKnown bool) {
+// ListNames returns names under which the kernel may have entries of inode. IsKnown is false if it has forgotten the node.
+func (history *History) ListNames(inode client.Inode) (names []client.Name, isComplete, isKnown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	node, hasRecord := history.byInode.Peek(inode)
@@ -190,14 +193,14 @@ func (history *nameHistory) listNames(inode client.Inode) (names []client.Name, 
 	return names, node.isComplete, true
 }
 
-// noteMutation is called by a request that holds the lock of directory.
-func (history *nameHistory) noteMutation(directory client.Inode) {
-	history.noteLockHolder(directory, time.Now())
+// NoteMutation is called by a request that holds the lock of directory.
+func (history *History) NoteMutation(directory client.Inode) {
+	history.NoteLockHolder(directory, time.Now())
 }
 
-// noteLockHolder records that at lockTime the lock of directory had a holder other than a rename between its lookups.
-func (history *nameHistory) noteLockHolder(directory client.Inode, lockTime time.Time) {
-	if isAlias(directory) {
+// NoteLockHolder records that at lockTime the lock of directory had a holder other than a rename between its lookups.
+func (history *History) NoteLockHolder(directory client.Inode, lockTime time.Time) {
+	if IsAlias(directory) {
 		return
 	}
 	history.mu.Lock()
@@ -207,29 +210,29 @@ func (history *nameHistory) noteLockHolder(directory client.Inode, lockTime time
 	}
 }
 
-func (history *nameHistory) getSequence() uint64 {
+func (history *History) GetSequence() uint64 {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	return history.sequence
 }
 
-// addBarrier records that name resolved to inode, and no rename to name was in progress, at some time after sequence.
+// AddBarrier records that name resolved to inode, and no rename to name was in progress, at some time after sequence.
 // A later rename cannot take an outdated source from the kernel's cache, because the change has ended its timeout.
-func (history *nameHistory) addBarrier(name client.Name, inode client.Inode, sequence uint64) {
+func (history *History) AddBarrier(name client.Name, inode client.Inode, sequence uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	history.slots.raiseBarrier(name, inode, sequence)
 }
 
-// getInode returns the inode that name was last resolved to, or 0.
-func (history *nameHistory) getInode(name client.Name) client.Inode {
+// GetInode returns the inode that name was last resolved to, or 0.
+func (history *History) GetInode(name client.Name) client.Inode {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	return history.byName[name]
 }
 
-// getLatestName returns the last name that was resolved to inode, if it still is.
-func (history *nameHistory) getLatestName(inode client.Inode) (name client.Name, isKnown bool) {
+// GetLatestName returns the last name that was resolved to inode, if it still is.
+func (history *History) GetLatestName(inode client.Inode) (name client.Name, isKnown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	if node, hasRecord := history.byInode.Peek(inode); hasRecord && len(node.names) > 0 {
@@ -238,15 +241,15 @@ func (history *nameHistory) getLatestName(inode client.Inode) (name client.Name,
 	return name, history.byName[name] == inode
 }
 
-// detachName records that name now resolves to an alias. A rename in progress may still hold its old node.
-func (history *nameHistory) detachName(name client.Name) {
+// DetachName records that name now resolves to an alias. A rename in progress may still hold its old node.
+func (history *History) DetachName(name client.Name) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	delete(history.byName, name)
 }
 
-// removeName is called when this mount has changed name. It held the directory lock, so no rename from name is in progress.
-func (history *nameHistory) removeName(name client.Name) {
+// RemoveName is called when this mount has changed name. It held the directory lock, so no rename from name is in progress.
+func (history *History) RemoveName(name client.Name) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	inode := history.byName[name]
@@ -264,16 +267,16 @@ func (history *nameHistory) removeName(name client.Name) {
 	node.slot.Sequence.Store(sequence)
 }
 
-// getSources returns the names under which a rename to target, which a lookup
+// GetSources returns the names under which a rename to target, which a lookup
 // has resolved to entry, may hold that inode. hasUnknown is set if there may be more.
-func (history *nameHistory) getSources(target client.Name, entry *client.Entry) (sources []client.Name, hasUnknown bool) {
+func (history *History) GetSources(target client.Name, entry *client.Entry) (sources []client.Name, hasUnknown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	return history.getSourcesLocked(target, entry, history.getNodeLocked(entry.Inode))
 }
 
-func (history *nameHistory) getSourcesLocked(target client.Name, entry *client.Entry, node *nodeNames) (sources []client.Name, hasUnknown bool) {
-	stamp := getLinkStamp(entry)
+func (history *History) getSourcesLocked(target client.Name, entry *client.Entry, node *nodeNames) (sources []client.Name, hasUnknown bool) {
+	stamp := GetLinkStamp(entry)
 	if stamp != node.slot.LinkStamp.Load() {
 		// A barrier of target also covers the later replies that share the node's sequence.
 		node.slot.LinkStamp.Store(0)
@@ -295,7 +298,7 @@ func (history *nameHistory) getSourcesLocked(target client.Name, entry *client.E
 	return sources, node.unknownSequence > barrierSequence
 }
 
-func (history *nameHistory) forgetNode(inode client.Inode, lookupCount uint64) {
+func (history *History) ForgetNode(inode client.Inode, lookupCount uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	slot := history.slots.findSlot(inode, 0)

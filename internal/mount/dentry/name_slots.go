@@ -1,4 +1,4 @@
-package mount
+package dentry
 
 import (
 	"cmp"
@@ -10,7 +10,7 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// nameSlotTable is the part of a [nameHistory] that lasts as long as the kernel's nodes, also across daemons. It has no lock.
+// nameSlotTable is the part of a [History] that lasts as long as the kernel's nodes, also across daemons. It has no lock.
 type nameSlotTable struct {
 	shared *supervisor.HandleTable
 	// byInode holds the slot of each node, followed by those of its barriers.

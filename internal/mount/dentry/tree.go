@@ -1,4 +1,6 @@
-package mount
+// Package dentry records what the kernel's directory entry cache may hold: the names of each node, the position of each
+// directory, and the additional node IDs of an inode. It only keeps records, and sends nothing to the kernel.
+package dentry
 
 import (
 	"slices"
@@ -15,14 +17,15 @@ import (
 // maxTrackedDirectoryCount bounds the directories whose position is remembered.
 const maxTrackedDirectoryCount = 1 << 17
 
-// directoryTree remembers where the kernel has each directory, until it forgets the node.
+// Tree remembers where the kernel has each directory, until it forgets the node.
 // A directory node has one position in the kernel, even after its entry has been invalidated.
-type directoryTree struct {
+type Tree struct {
 	// shared keeps the parents, but not the names, for later daemons.
-	shared *supervisor.HandleTable
+	shared   *supervisor.HandleTable
+	timeouts MoveTimeouts
 
 	mu        sync.Mutex
-	positions *simplelru.LRU[client.Inode, *position]
+	positions *simplelru.LRU[client.Inode, *Position]
 	// byName lists the directories whose position has each name. Other mounts' changes can leave several.
 	byName map[client.Name][]client.Inode
 	// mutationCounts counts the requests in progress that hold the lock of each directory.
@@ -39,8 +42,8 @@ type directoryTree struct {
 	failureTime time.Time
 }
 
-type position struct {
-	name        client.Name
+type Position struct {
+	Name        client.Name
 	lookupCount uint64
 	// isUncertain is set if a rename by this mount may have moved the node to any parent.
 	isUncertain bool
@@ -48,38 +51,44 @@ type position struct {
 	isMoving bool
 	// moverID is the thread of that move.
 	moverID uint32
-	// forgotten is closed when the position is removed.
-	forgotten chan struct{}
+	// Forgotten is closed when the position is removed.
+	Forgotten chan struct{}
 }
 
-func newDirectoryTree(shared *supervisor.HandleTable) *directoryTree {
-	tree := &directoryTree{shared: shared, byName: make(map[client.Name][]client.Inode), mutationCounts: make(map[client.Inode]int), attempts: make(map[uint32]moveAttempt)}
-	onRemove := func(directory client.Inode, removed *position) {
+func NewTree(shared *supervisor.HandleTable, timeouts MoveTimeouts) *Tree {
+	tree := &Tree{
+		shared:         shared,
+		timeouts:       timeouts,
+		byName:         make(map[client.Name][]client.Inode),
+		mutationCounts: make(map[client.Inode]int),
+		attempts:       make(map[uint32]moveAttempt),
+	}
+	onRemove := func(directory client.Inode, removed *Position) {
 		tree.setNameLocked(directory, removed, client.Name{})
-		close(removed.forgotten)
+		close(removed.Forgotten)
 	}
 	tree.positions, _ = simplelru.NewLRU(maxTrackedDirectoryCount, onRemove) // Fails only for a size below 1.
 	return tree
 }
 
 // setNameLocked changes known.name and keeps byName current. The zero name is not listed.
-func (tree *directoryTree) setNameLocked(directory client.Inode, known *position, name client.Name) {
-	if known.name == name {
+func (tree *Tree) setNameLocked(directory client.Inode, known *Position, name client.Name) {
+	if known.Name == name {
 		return
 	}
-	if others := slices.DeleteFunc(tree.byName[known.name], func(listed client.Inode) bool { return listed == directory }); len(others) > 0 {
-		tree.byName[known.name] = others
+	if others := slices.DeleteFunc(tree.byName[known.Name], func(listed client.Inode) bool { return listed == directory }); len(others) > 0 {
+		tree.byName[known.Name] = others
 	} else {
-		delete(tree.byName, known.name)
+		delete(tree.byName, known.Name)
 	}
-	if known.name = name; name != (client.Name{}) {
+	if known.Name = name; name != (client.Name{}) {
 		tree.byName[name] = append(tree.byName[name], directory)
 	}
 }
 
-// invalidatePositions precedes a rename of name, which was last resolved to expected. Another thread's
+// InvalidatePositions precedes a rename of name, which was last resolved to expected. Another thread's
 // revalidation holds no lock, so it may have replaced the resolution that the rename uses.
-func (tree *directoryTree) invalidatePositions(name client.Name, expected client.Inode) {
+func (tree *Tree) InvalidatePositions(name client.Name, expected client.Inode) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	for _, directory := range tree.byName[name] {
@@ -89,19 +98,19 @@ func (tree *directoryTree) invalidatePositions(name client.Name, expected client
 	}
 }
 
-// claimPosition counts a reply that puts directory at name. It fails, and
+// ClaimPosition counts a reply that puts directory at name. It fails, and
 // returns the current position, if the kernel has the node under another parent.
-func (tree *directoryTree) claimPosition(directory client.Inode, name client.Name) (current position, isClaimed bool) {
+func (tree *Tree) ClaimPosition(directory client.Inode, name client.Name) (current Position, isClaimed bool) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	known, isKnown := tree.positions.Get(directory)
 	if !isKnown {
-		known = &position{forgotten: make(chan struct{})}
+		known = &Position{Forgotten: make(chan struct{})}
 		tree.setNameLocked(directory, known, name)
 		tree.positions.Add(directory, known)
 		tree.shared.SetParentHint(uint64(directory), uint64(name.Directory))
 	}
-	if known.name.Directory != name.Directory || known.isUncertain {
+	if known.Name.Directory != name.Directory || known.isUncertain {
 		return *known, false
 	}
 	tree.setNameLocked(directory, known, name)
@@ -109,8 +118,8 @@ func (tree *directoryTree) claimPosition(directory client.Inode, name client.Nam
 	return *known, true
 }
 
-// mayBeElsewhere reports whether the position of directory is unknown, and its last parent was not that of name.
-func (tree *directoryTree) mayBeElsewhere(directory client.Inode, name client.Name) bool {
+// MayBeElsewhere reports whether the position of directory is unknown, and its last parent was not that of name.
+func (tree *Tree) MayBeElsewhere(directory client.Inode, name client.Name) bool {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if tree.positions.Contains(directory) {
@@ -120,8 +129,8 @@ func (tree *directoryTree) mayBeElsewhere(directory client.Inode, name client.Na
 	return parent != 0 && parent != name.Directory
 }
 
-// moveDirectory follows a rename by this mount. It ignores an inode that is not a remembered directory.
-func (tree *directoryTree) moveDirectory(inode client.Inode, name client.Name) {
+// MoveDirectory follows a rename by this mount. It ignores an inode that is not a remembered directory.
+func (tree *Tree) MoveDirectory(inode client.Inode, name client.Name) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if known, isKnown := tree.positions.Get(inode); isKnown {
@@ -130,7 +139,7 @@ func (tree *directoryTree) moveDirectory(inode client.Inode, name client.Name) {
 	}
 }
 
-func (tree *directoryTree) forgetDirectory(inode client.Inode, lookupCount uint64) {
+func (tree *Tree) ForgetDirectory(inode client.Inode, lookupCount uint64) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if known, isKnown := tree.positions.Peek(inode); isKnown {
@@ -140,33 +149,33 @@ func (tree *directoryTree) forgetDirectory(inode client.Inode, lookupCount uint6
 	}
 }
 
-// addUncertainPosition records that the kernel has directory under an unknown name.
-func (tree *directoryTree) addUncertainPosition(directory client.Inode) {
+// AddUncertainPosition records that the kernel has directory under an unknown name.
+func (tree *Tree) AddUncertainPosition(directory client.Inode) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if !tree.positions.Contains(directory) {
-		tree.positions.Add(directory, &position{lookupCount: 1, isUncertain: true, forgotten: make(chan struct{})})
+		tree.positions.Add(directory, &Position{lookupCount: 1, isUncertain: true, Forgotten: make(chan struct{})})
 	}
 }
 
-func (tree *directoryTree) hasPosition(inode client.Inode) bool {
+func (tree *Tree) HasPosition(inode client.Inode) bool {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	return tree.positions.Contains(inode)
 }
 
-// getName returns the last known position of directory, or the zero name.
-func (tree *directoryTree) getName(directory client.Inode) client.Name {
+// GetName returns the last known position of directory, or the zero name.
+func (tree *Tree) GetName(directory client.Inode) client.Name {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if known, isKnown := tree.positions.Peek(directory); isKnown {
-		return known.name
+		return known.Name
 	}
 	return client.Name{}
 }
 
-// getPath returns the kernel's path from root to directory, or "" if that is uncertain.
-func (tree *directoryTree) getPath(directory, root client.Inode) string {
+// GetPath returns the kernel's path from root to directory, or "" if that is uncertain.
+func (tree *Tree) GetPath(directory, root client.Inode) string {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	ancestry, isKnown := tree.getAncestryLocked(directory, root)
@@ -181,13 +190,13 @@ func (tree *directoryTree) getPath(directory, root client.Inode) string {
 }
 
 // getAncestryLocked returns the positions of directory and its ancestors below root.
-func (tree *directoryTree) getAncestryLocked(directory, root client.Inode) (ancestry []client.Name, isKnown bool) {
+func (tree *Tree) getAncestryLocked(directory, root client.Inode) (ancestry []client.Name, isKnown bool) {
 	for directory != root {
 		known, isKnown := tree.positions.Peek(directory)
 		if !isKnown || known.isUncertain || len(ancestry) == tree.positions.Len() {
 			return nil, false
 		}
-		ancestry, directory = append(ancestry, known.name), known.name.Directory
+		ancestry, directory = append(ancestry, known.Name), known.Name.Directory
 	}
 	return ancestry, true
 }
