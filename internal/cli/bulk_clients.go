@@ -11,7 +11,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/cluster/config"
-	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 )
 
 const (
@@ -40,7 +40,7 @@ func (clients *bulkClients) addRegionFlag(flags *pflag.FlagSet) {
 }
 
 // connect implements transfer.ConnectFunc. For a mount whose configuration is unusable, it tries that of the command.
-func (clients *bulkClients) connect(ctx context.Context, location *mount.Location) (*client.Client, error) {
+func (clients *bulkClients) connect(ctx context.Context, location *mountapi.Location) (*client.Client, error) {
 	configPath, configErr := clients.global.getConfigPath()
 	if location == nil {
 		if configErr != nil {

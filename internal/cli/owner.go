@@ -14,7 +14,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/cluster/config"
-	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/transport"
 )
@@ -177,7 +177,7 @@ func runOwner(ctx context.Context, global *globalOptions, arguments []string, ch
 // resolveOwnerPath returns the inode of path and the configuration to ask about it with.
 func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, isChange bool) (configPath string, inode client.Inode, err error) {
 	configPath, configErr := global.getConfigPath()
-	location, mountErr := mount.GetLocation(path)
+	location, mountErr := mountapi.GetLocation(path)
 	switch {
 	case configErr != nil && isChange:
 		return "", 0, fmt.Errorf("changing an owner needs the administrator's configuration: %w", configErr)
@@ -203,9 +203,9 @@ func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, i
 	return configPath, attributes.Inode, errors.Join(err, connection.Close(ctx))
 }
 
-// isOutsideMounts reports whether err of [mount.GetLocation] allows the path to be resolved from the root of the volume.
+// isOutsideMounts reports whether err of [mountapi.GetLocation] allows the path to be resolved from the root of the volume.
 func isOutsideMounts(err error) bool {
-	return errors.Is(err, mount.ErrNotMounted) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR)
+	return errors.Is(err, mountapi.ErrNotMounted) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR)
 }
 
 func printOwner(command *cobra.Command, report ownerReport, regions []string) error {

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 )
 
 // probeTimeout is the time after which a mount that does not answer counts as inaccessible.
@@ -185,7 +185,7 @@ func (service *nodeService) probeMount(ctx context.Context, path string) (*unix.
 	select {
 	case result := <-service.probes.DoChan(path, func() (any, error) {
 		usage := &unix.Statfs_t{}
-		if mount.IsDiscarded(path) {
+		if mountapi.IsDiscarded(path) {
 			return usage, errMountDiscarded
 		}
 		if err := unix.Stat(path, &unix.Stat_t{}); err != nil {

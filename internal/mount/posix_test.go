@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
@@ -160,11 +160,11 @@ func testAttributes(t *testing.T, cluster *testCluster) {
 	assert.Equal(t, accessTime, time.Unix(status.Atim.Unix()))
 	assert.Equal(t, modifyTime, time.Unix(status.Mtim.Unix()))
 
-	location, err := mount.GetLocation(cluster.europe + "/file")
+	location, err := mountapi.GetLocation(cluster.europe + "/file")
 	require.NoError(t, err)
 	assert.EqualValues(t, status.Ino, location.Inode)
 	assert.FileExists(t, location.ConfigPath)
-	_, err = mount.GetLocation(cluster.Directory)
+	_, err = mountapi.GetLocation(cluster.Directory)
 	assert.ErrorContains(t, err, "not inside a Kivo mount")
 }
 

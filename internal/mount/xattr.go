@@ -5,14 +5,13 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/posix"
@@ -23,55 +22,7 @@ const (
 	systemPrefix = "system."
 	// trustedPrefix covers attributes whose names only root may list.
 	trustedPrefix = "trusted."
-	// locationAttribute is computed by the mount and not listed.
-	locationAttribute = systemPrefix + "kivo.location"
-	// commitAttribute is empty and not listed. Reading it commits the buffered changes, as syncfs would if the kernel forwarded it.
-	commitAttribute = systemPrefix + "kivo.commit"
-	// unlockedAttribute is empty and not listed. Reading it fails with EBUSY while a process holds a lock on the mount.
-	unlockedAttribute = systemPrefix + "kivo.unlocked"
-	// ancestorsAttribute is not listed. It has the inodes from a directory up to the root of the volume, as 64-bit little-endian integers.
-	ancestorsAttribute = systemPrefix + "kivo.ancestors"
-	maxLocationSize    = 2 * unix.PathMax
 )
-
-// Location says to which cluster and inode a path inside a mount belongs.
-type Location struct {
-	// ConfigPath is the absolute path of the mount's client configuration.
-	ConfigPath string `json:"config_path"`
-	// Region is the region that the mount was given, or empty if the configuration names it.
-	Region    string       `json:"region"`
-	ClusterID string       `json:"cluster_id"`
-	Inode     client.Inode `json:"inode"`
-}
-
-// ErrNotMounted means that the file system of a path has answered that it has no location.
-var ErrNotMounted = errors.New("not inside a Kivo mount")
-
-// GetLocation asks the mount that contains path. After an error other than [ErrNotMounted], path may still be inside a mount.
-func GetLocation(path string) (Location, error) {
-	var location Location
-	value := make([]byte, maxLocationSize)
-	size, err := unix.Getxattr(path, locationAttribute, value)
-	if errors.Is(err, unix.ENOTSUP) || errors.Is(err, unix.ENODATA) {
-		return location, ErrNotMounted
-	} else if err != nil {
-		return location, fmt.Errorf("identify the mount: %w", err)
-	}
-	return location, json.Unmarshal(value[:size], &location)
-}
-
-// ListAncestors returns the directory at path and all above it in its volume, also those above the root of its mount.
-func ListAncestors(path string) ([]client.Inode, error) {
-	inodeSize := binary.Size(client.RootInode)
-	value := make([]byte, inodeSize*posix.MaxDirectoryDepth)
-	size, err := unix.Getxattr(path, ancestorsAttribute, value)
-	if err != nil {
-		return nil, &fs.PathError{Op: "getxattr", Path: path, Err: err}
-	}
-	inodes := make([]client.Inode, size/inodeSize)
-	_, err = binary.Decode(value[:size], binary.LittleEndian, inodes)
-	return inodes, err
-}
 
 func (handler *handler) encodeAncestors(directory client.Inode) ([]byte, error) {
 	inodes, err := handler.inodes.ListAncestors(handler.ctx, directory)
@@ -79,23 +30,6 @@ func (handler *handler) encodeAncestors(directory client.Inode) ([]byte, error) 
 		return nil, err
 	}
 	return binary.Append(nil, binary.LittleEndian, inodes)
-}
-
-// CommitBuffered returns once the mount that contains path has committed or lost the changes that it has buffered.
-func CommitBuffered(path string) error {
-	if _, err := unix.Getxattr(path, commitAttribute, nil); err != nil {
-		return fmt.Errorf("commit the mount's buffered changes: %w", err)
-	}
-	return nil
-}
-
-// CheckUnlocked fails while a process holds a lock on the mount that contains path.
-func CheckUnlocked(path string) error {
-	_, err := unix.Getxattr(path, unlockedAttribute, nil)
-	if errors.Is(err, unix.EBUSY) {
-		return errors.New("a process holds a lock on the mount")
-	}
-	return err
 }
 
 func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
@@ -106,16 +40,16 @@ func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name 
 	var value []byte
 	var err error
 	switch {
-	case name == locationAttribute:
+	case name == mountapi.LocationAttribute:
 		options := &handler.options.Client
-		value, err = json.Marshal(Location{ConfigPath: options.ConfigPath, Region: options.Region, ClusterID: handler.inodes.ClusterID(), Inode: inode})
-	case name == ancestorsAttribute:
+		value, err = json.Marshal(mountapi.Location{ConfigPath: options.ConfigPath, Region: options.Region, ClusterID: handler.inodes.ClusterID(), Inode: inode})
+	case name == mountapi.AncestorsAttribute:
 		value, err = handler.encodeAncestors(inode)
-	case name == unlockedAttribute:
+	case name == mountapi.UnlockedAttribute:
 		if handler.files.locks.hasLocks() {
 			err = unix.EBUSY
 		}
-	case name == commitAttribute:
+	case name == mountapi.CommitAttribute:
 		// The caller is about to use a session of its own, which must not escape this mount's lost locks.
 		if err = handler.checkWritable(); err == nil {
 			handler.WriteBackMappings()

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/node/fsck"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
@@ -60,7 +60,7 @@ func (f *fixture) connect(region string) *client.Client {
 	return testclient.Connect(f.t, f.cluster, region)
 }
 
-func (f *fixture) getWriter(context.Context, *mount.Location) (*client.Client, error) {
+func (f *fixture) getWriter(context.Context, *mountapi.Location) (*client.Client, error) {
 	return f.writer, nil
 }
 

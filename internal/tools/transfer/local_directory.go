@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
@@ -56,9 +56,9 @@ func openLocalDirectory(parent *localDirectory, name string, flags int) (*localD
 	opened.id = fileID{strconv.FormatUint(opened.device, 10), client.Inode(stat.Ino)}
 	if parent != nil && parent.device == opened.device {
 		opened.id.fileSystem, opened.isInVolume = parent.id.fileSystem, parent.isInVolume
-	} else if location, err := mount.GetLocation(opened.getProcPath()); err == nil {
+	} else if location, err := mountapi.GetLocation(opened.getProcPath()); err == nil {
 		opened.id.fileSystem, opened.isInVolume = location.ClusterID, true
-	} else if !errors.Is(err, mount.ErrNotMounted) && !opened.hasOtherFileSystemType() {
+	} else if !errors.Is(err, mountapi.ErrNotMounted) && !opened.hasOtherFileSystemType() {
 		// The checks for nested and identical operands compare IDs, so an inode of a volume must never get a local one.
 		opened.close()
 		return nil, opened.wrapError("open", selfName, err)
@@ -92,7 +92,7 @@ func (d *localDirectory) listAncestors(ctx context.Context) ([]fileID, error) {
 	}
 	isTop := parentErr != nil || parent.id == d.id && parent.mountID == d.mountID
 	if d.isInVolume && (d.isRoot || isTop) {
-		inodes, err := mount.ListAncestors(d.getProcPath())
+		inodes, err := mountapi.ListAncestors(d.getProcPath())
 		if err != nil {
 			return nil, d.wrapError("list the ancestors of", selfName, err)
 		}

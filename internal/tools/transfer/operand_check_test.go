@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/tools/transfer"
 )
 
@@ -16,7 +16,7 @@ import (
 func (f *fixture) requireRefusalAfterAnyFailure(expected string, run func(transfer.Options) error) {
 	for failingIndex := 0; ; failingIndex++ {
 		options, callCount := f.getOptions(transfer.Options{IsRecursive: true}), 0
-		options.Connect = func(context.Context, *mount.Location) (*client.Client, error) {
+		options.Connect = func(context.Context, *mountapi.Location) (*client.Client, error) {
 			if callCount++; callCount == failingIndex+1 {
 				return nil, syscall.EIO
 			}

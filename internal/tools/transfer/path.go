@@ -13,7 +13,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
@@ -21,7 +21,7 @@ import (
 const VolumePrefix = "kivo:"
 
 // ConnectFunc is the type of Options.Connect. It is called for each directory that an operand names, so it should keep its clients.
-type ConnectFunc func(ctx context.Context, location *mount.Location) (*client.Client, error)
+type ConnectFunc func(ctx context.Context, location *mountapi.Location) (*client.Client, error)
 
 var errNoVolume = errors.New("not in a Kivo mount; write " + VolumePrefix + "/PATH for a path from the root of the configured volume")
 
@@ -95,11 +95,11 @@ func (t *transfer) bypassMount(ctx context.Context, local *localDirectory, isCha
 	}
 	// Any lock may guard this command. Only the mount's own session is fenced when that lock is lost.
 	if isChanged && !isReadOnly {
-		if err := mount.CheckUnlocked(local.getProcPath()); err != nil {
+		if err := mountapi.CheckUnlocked(local.getProcPath()); err != nil {
 			return nil, false, err
 		}
 	}
-	location, err := mount.GetLocation(local.getProcPath())
+	location, err := mountapi.GetLocation(local.getProcPath())
 	if err != nil {
 		return nil, false, err
 	}
@@ -112,7 +112,7 @@ func (t *transfer) bypassMount(ctx context.Context, local *localDirectory, isCha
 		return nil, false, fmt.Errorf("the configuration is of cluster %s, and the mount of cluster %s", clusterID, location.ClusterID)
 	}
 	// Programs expect to see the unsaved changes of their own mount. A mount that has lost a lock fails this, and is not bypassed.
-	if err := mount.CommitBuffered(local.getProcPath()); err != nil {
+	if err := mountapi.CommitBuffered(local.getProcPath()); err != nil {
 		return nil, false, err
 	}
 	opened = t.newVolumeAccess(connection).openDirectory(string(local.displayPath), location.Inode)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/tools/transfer"
 )
 
@@ -19,7 +19,7 @@ func (f *fixture) removePaths(options transfer.Options, paths ...string) error {
 
 func TestForcedRemoveFailsWithoutItsConfigurationFile(t *testing.T) {
 	options := transfer.Options{IsRecursive: true, IgnoresMissing: true, Parallelism: 1}
-	options.Connect = func(context.Context, *mount.Location) (*client.Client, error) {
+	options.Connect = func(context.Context, *mountapi.Location) (*client.Client, error) {
 		return nil, &fs.PathError{Op: "open", Path: "client.yaml", Err: syscall.ENOENT}
 	}
 	require.ErrorContains(t, transfer.Remove(t.Context(), []string{"kivo:/cache"}, options, &transfer.Progress{}), "client.yaml")
