@@ -3,6 +3,7 @@ package shard_test
 import (
 	"bytes"
 	"math"
+	"strconv"
 	"testing"
 	"time"
 
@@ -228,4 +229,32 @@ func TestBlockedOperationKeepsItsPositionUntilItIsAbandoned(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leader's listing meets a read barrier and an intent, and from then on the directory always has an intent.
+func TestListingBehindReadBarrierWaitsOnlyForEarlierIntents(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		const intentCount = 6
+		writer, reader := sim.connectClient(west), sim.connectClient(east)
+		var prepares, resolutions []*metapb.Request
+		for index := range intentCount {
+			name := strconv.Itoa(index)
+			prepare := newUnlink(root, name, writer.createFile(root, name))
+			resolution := convertToIntent(prepare.GetOperation().GetNamespace().GetTransaction(), uint64(writer.session), uint64(index+1))
+			prepares, resolutions = append(prepares, prepare), append(resolutions, newOperation(resolution))
+		}
+		writer.execute(prepares[0])
+		second := writer.startRequest(prepares[1])
+		sim.advanceTime(oneWayDelay + stepInterval)
+		listing := reader.startRequest(newListing(root, false))
+		sim.awaitResponse(second)
+		for index := 2; index < intentCount; index++ {
+			if index <= 3 {
+				require.Nil(t, listing.response, "intent %d precedes the listing and is undecided", index-2)
+			}
+			writer.execute(prepares[index])
+			writer.execute(resolutions[index-2])
+		}
+		require.Equal(t, metapb.Status_STATUS_OK, sim.awaitResponse(listing).Status)
+	})
 }

@@ -26,7 +26,7 @@ type read struct {
 	// freshIndex is the applied index at which the state first was recent enough, or 0.
 	freshIndex uint64
 
-	// A parked read waits for one of these.
+	// A parked read waits for awaitedBarrier if that is set, and otherwise for blockedKey.
 	awaitedBarrier readBarrier
 	blockedKey     volume.Key
 }
@@ -75,8 +75,7 @@ func (replica *Replica) resumeReads(last *appliedEntry, now time.Time) {
 		if parked.attachment.isAbandoned() {
 			return true
 		}
-		if parked.awaitedBarrier.isOutstanding(replica.appliedIndex, replica.appliedTerm) ||
-			(parked.blockedKey.Inode != 0 && (!last.mayDecide(parked.blockedKey) || replica.isUndecided(parked, parked.blockedKey))) {
+		if replica.mustStayParked(parked, last) {
 			return false
 		}
 		resumed = append(resumed, parked)
@@ -85,6 +84,15 @@ func (replica *Replica) resumeReads(last *appliedEntry, now time.Time) {
 	for _, current := range resumed {
 		replica.attemptRead(current, now)
 	}
+}
+
+// mustStayParked reports whether the read still waits. The end of its read barrier resumes it even if its key is undecided:
+// that attempt sets freshIndex, without which a listing would also wait for all later intents.
+func (replica *Replica) mustStayParked(parked *read, last *appliedEntry) bool {
+	if parked.awaitedBarrier.index != 0 {
+		return parked.awaitedBarrier.isOutstanding(replica.appliedIndex, replica.appliedTerm)
+	}
+	return parked.blockedKey.Inode != 0 && (!last.mayDecide(parked.blockedKey) || replica.isUndecided(parked, parked.blockedKey))
 }
 
 // isUndecided reports whether the read must wait for an intent or an upload that holds key.
