@@ -74,7 +74,7 @@ type Result struct {
 	WrongAnswerCount  int       `json:"wrong_answer_count"`
 	Failures          []string  `json:"first_failures,omitempty"`
 	Totals            []*Series `json:"operations"`
-	// Timeline holds the workload's main operation per second.
+	// Timeline holds the workload's main operation and spoolOperations per second.
 	Timeline []*Series `json:"timeline"`
 
 	series map[seriesKey]*Series
@@ -136,7 +136,7 @@ func (r *Result) addBatch(config *Config, region string, received batch) {
 		}
 		name := string(measured.Operation)
 		keys := []seriesKey{{name, region, wholeRun}}
-		if measured.Operation == workloads[config.Workload].headline {
+		if measured.Operation == workloads[config.Workload].headline || slices.Contains(spoolOperations, measured.Operation) {
 			keys = append(keys, seriesKey{name, region, int(due / time.Second)})
 		}
 		if minimum.isCreate && measured.ByteCount <= smallFileSize {

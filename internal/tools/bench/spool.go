@@ -14,6 +14,9 @@ const (
 	maxClaimAttempts = 3
 )
 
+// spoolOperations are reported per second. The size of a listing is its entry count, which is the spool's backlog.
+var spoolOperations = []operation{deliverOperation, listOperation, claimOperation, lostClaimOperation}
+
 // spool is the index of a maildir below the run's directory, which all regions write.
 type spool int
 
@@ -50,11 +53,11 @@ func deliverJob(r *request, job string) {
 
 // claimJob lists the queue, and tries random jobs until it has claimed one. Losing a race is a valid answer.
 func claimJob(r *request) (job string, isClaimed bool) {
-	var entries []fs.DirEntry
-	r.measure(listOperation, 0, func() (err error) {
-		entries, err = listJobs(r.volume, r.getPath(r.spool.getQueueDirectory()))
-		return err
-	})
+	if r.isMissed {
+		return "", r.measure(listOperation, 0, nil)
+	}
+	entries, err := listJobs(r.volume, r.getPath(r.spool.getQueueDirectory()))
+	r.report(listOperation, int64(len(entries)), err)
 	for _, index := range r.random.Perm(len(entries))[:min(maxClaimAttempts, len(entries))] {
 		job = entries[index].Name()
 		err := r.volume.Rename(r.getPath(path.Join(r.spool.getQueueDirectory(), job)), r.getPath(path.Join(r.spool.getClaimedDirectory(), job)))
