@@ -1,0 +1,56 @@
+package threadinfo
+
+// Caller is the thread that waits for one request. It reads each part of the thread's state at its first use, and at most once.
+// Only a thread itself changes its credentials and its call, so both stay current until the reply.
+// Signals and the scheduler state do change: poll them with [ReadStatus] and [ReadSchedulingState].
+//
+// A Caller belongs to the goroutine that serves the request. The zero value is a thread outside the daemon's PID namespace.
+type Caller struct {
+	ThreadID uint32
+
+	status            lazyValue[Status]
+	call              lazyValue[SystemCall]
+	userMap, groupMap lazyValue[IDMap]
+}
+
+type lazyValue[Value any] struct {
+	value  Value
+	isRead bool
+}
+
+func (lazy *lazyValue[Value]) getValue(threadID uint32, read func(threadID uint32) Value) Value {
+	if !lazy.isRead {
+		lazy.value, lazy.isRead = read(threadID), true
+	}
+	return lazy.value
+}
+
+// GetStatus returns the credentials of the thread, or an empty status if /proc does not show it.
+func (caller *Caller) GetStatus() Status { return caller.status.getValue(caller.ThreadID, ReadStatus) }
+
+// GetSystemCall waits until the thread sleeps, and returns its call.
+func (caller *Caller) GetSystemCall() SystemCall {
+	return caller.call.getValue(caller.ThreadID, ReadSystemCall)
+}
+
+// GetUserMap returns the mapping from the daemon's user IDs to those of the thread.
+func (caller *Caller) GetUserMap() IDMap {
+	return caller.userMap.getValue(caller.ThreadID, func(threadID uint32) IDMap { return ReadIDMap(threadID, "uid_map") })
+}
+
+// GetGroupMap returns the mapping from the daemon's group IDs to those of the thread.
+func (caller *Caller) GetGroupMap() IDMap {
+	return caller.groupMap.getValue(caller.ThreadID, func(threadID uint32) IDMap { return ReadIDMap(threadID, "gid_map") })
+}
+
+// HasOwnIDMaps reports whether the thread's user namespace maps the same IDs as the daemon's.
+func (caller *Caller) HasOwnIDMaps() bool {
+	return caller.GetUserMap() == identityMap && caller.GetGroupMap() == identityMap
+}
+
+// HasCapability reports whether the thread holds capability over every inode.
+// Any user has all capabilities in a user namespace of their own.
+func (caller *Caller) HasCapability(capability uint) bool {
+	capabilities, _ := caller.GetStatus().GetCapabilities()
+	return capabilities&(1<<capability) != 0 && caller.HasOwnIDMaps()
+}
