@@ -21,6 +21,8 @@ type Handle struct {
 	flags      int
 	isReleased atomic.Bool
 	readahead  readahead
+	// lastCommittedSize is the size that the last read saw, a hint. appendWaitCount is that of GetAppendWaitCount.
+	lastCommittedSize, appendWaitCount atomic.Uint64
 	// mappingOwner is the owner ID of the handle's mapping lock, or 0 before the first LockMapping.
 	mappingOwner atomic.Uint64
 }

@@ -90,13 +90,9 @@ type readAttempt struct {
 }
 
 func (attempt *readAttempt) run(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
-	inodes := attempt.handle.inodes
 	attempt.query.Offset = offset
 	var view metacache.InodeView
-	attempt.overlay, view, err = inodes.getOverlaidBase(ctx, attempt.query, func() *writebuffer.Read {
-		attempt.read = writebuffer.NewRead(buffer, offset)
-		return &attempt.read
-	})
+	attempt.overlay, view, err = attempt.getState(ctx, buffer, offset)
 	if err != nil {
 		return 0, err
 	}

@@ -80,6 +80,11 @@ func (batch *Batch) HasAppends() bool { return len(batch.appends) > 0 }
 // HasData reports whether the batch has a write or an append.
 func (batch *Batch) HasData() bool { return len(batch.writes) > 0 || batch.HasAppends() }
 
+// HasPositionalChanges reports whether the batch changes the content other than by appends.
+func (batch *Batch) HasPositionalChanges() bool {
+	return batch.HasTruncation() || batch.allocation != nil || len(batch.writes) > 0
+}
+
 // AcceptsAppend reports whether Append may be called.
 func (batch *Batch) AcceptsAppend() bool {
 	return len(batch.writes)+len(batch.appends) < maxSegmentCount
