@@ -246,6 +246,7 @@ func decodeAttributes(stored *metapb.Attributes, validUntil time.Time) Attribute
 		ChangeTime:     decodeTime(stored.GetChangeTime()),
 		Parent:         Inode(stored.GetParent()),
 		ContentVersion: stored.GetContentVersion(),
+		IsResized:      stored.GetIsResized(),
 		ValidUntil:     validUntil,
 	}
 }

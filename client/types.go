@@ -31,6 +31,9 @@ type Attributes struct {
 	// ContentVersion changes with every commit to a file's content or a
 	// directory's entries. It is 0 until the create of a file has committed.
 	ContentVersion uint64
+	// IsResized is set for good once a file has been appended to, shortened, or extended by a later writer than its first.
+	// A cache should expect its size to change again. It is never set before cluster version 4.
+	IsResized bool
 	// ValidUntil is the end of the lease. Until then the attributes may be
 	// cached, unless [CacheObserver] cancels them. It is zero without a lease.
 	ValidUntil time.Time

@@ -22,7 +22,9 @@ func (cache *pageCache) usesDirectIOLocked(file *openFile, pages *pageState, att
 	if !file.isReadable() || file.isAppender() {
 		return true
 	}
-	mayBeResized := attributes.Size == 0 || file.isWritable() || pages.writerCount > 0
+	// A program is read by its mappings, and each mmap of a direct descriptor drops all pages of the file.
+	wasResized := attributes.IsResized && file.flags&executeFlag == 0
+	mayBeResized := wasResized || attributes.Size == 0 || file.isWritable() || pages.writerCount > 0
 	isChanging := !isLeasedAs(file.inode, attributes) || time.Since(pages.recallTime) < quietTime
 	// Otherwise fuse_file_mmap would refuse MAP_SHARED.
 	return (mayBeResized || isChanging) && cache.canMapDirectFiles()

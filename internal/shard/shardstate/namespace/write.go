@@ -56,6 +56,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 		return 0
 	}
 	m.updateWriters(file, write.Writer)
+	m.markResize(file, write)
 	if target.directory != nil {
 		directory, name := target.directory, string(write.Create.Name)
 		m.announceChanges(newEntryClaims(directory.id(), name, true)...)

@@ -1,0 +1,71 @@
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// canMapDirectFiles reports whether the kernel has FUSE_DIRECT_IO_ALLOW_MMAP.
+func canMapDirectFiles(t *testing.T, cluster *testCluster) bool {
+	appender := openFile(t, cluster.west+"/direct", os.O_RDWR|os.O_APPEND|os.O_CREATE)
+	mapping, err := unix.Mmap(int(appender.Fd()), 0, testPageSize, unix.PROT_READ, unix.MAP_SHARED)
+	if errors.Is(err, unix.ENODEV) {
+		return false
+	}
+	require.NoError(t, errors.Join(err, unix.Munmap(mapping)))
+	return true
+}
+
+func TestOnlyResizedFilesBypassThePageCache(t *testing.T) {
+	const readCount = 10
+	runOnCluster(t, func(cluster *testCluster) {
+		data := generateData(1, 3*testPageSize+1)
+		changes := map[string]func(path string){
+			"appended":  func(path string) { appendAndClose(t, path, data) },
+			"truncated": func(path string) { require.NoError(t, os.Truncate(path, 100)) },
+			"rewritten": func(path string) { writeFile(t, path, data) },
+			"extended":  func(path string) { overwriteFile(t, path, generateData(2, 2*len(data))) },
+		}
+		for name := range changes {
+			writeFile(t, cluster.east+"/"+name, data)
+		}
+		// This upload commits in several Writes, and outlasts a lease term.
+		upload := openFile(t, cluster.east+"/upload", os.O_WRONLY|os.O_CREATE)
+		for range 4 {
+			_, err := upload.Write(data)
+			require.NoError(t, errors.Join(err, upload.Sync()))
+			time.Sleep(time.Second)
+		}
+		require.NoError(t, upload.Close())
+		for name, change := range changes {
+			change(cluster.east + "/" + name)
+		}
+		waitUntilCached(t, cluster, cluster.west+"/upload")
+		// Any file is read directly for a second after its change.
+		time.Sleep(2 * time.Second)
+
+		isDirect := canMapDirectFiles(t, cluster)
+		for name := range changes {
+			expected, err := os.ReadFile(cluster.east + "/" + name)
+			require.NoError(t, err)
+			getStatus(t, cluster.west+"/"+name)
+			reader, buffer := openFile(t, cluster.west+"/"+name, os.O_RDONLY), make([]byte, len(expected))
+			previousCount := cluster.countRequests(t, "read")
+			for range readCount {
+				_, err := reader.ReadAt(buffer, 0)
+				require.NoError(t, err)
+				requireEqualData(t, expected, buffer, name)
+			}
+			// A request is counted after its reply.
+			require.Equal(t, isDirect, cluster.countRequests(t, "read")-previousCount >= readCount-1, name)
+			mapped, err := readMapping(mapFile(t, reader, len(expected), unix.PROT_READ))
+			require.NoError(t, err)
+			requireEqualData(t, expected, mapped, "MAP_SHARED of "+name)
+		}
+	})
+}

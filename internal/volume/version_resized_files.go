@@ -1,0 +1,4 @@
+package volume
+
+// MarksResizedFiles reports whether a Write sets Attributes.is_resized.
+func (version ClusterVersion) MarksResizedFiles() bool { return version >= ClusterVersion4 }
