@@ -5,13 +5,42 @@ import os
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from devcluster import KIVO, DevCluster
+from polling import wait_until
 
 
 def list_children(pid: int) -> list[int]:
     return [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()]
+
+
+def wait_until_mounted(process: subprocess.Popen, state_path: Path) -> None:
+    """Waits until process, a `kivo mount`, has written state_path. Raises RuntimeError if it exits first."""
+    wait_until(lambda: state_path.exists() or process.poll() is not None, f"kivo mount has written {state_path}", timeout=120)
+    if not state_path.exists():
+        raise RuntimeError(f"kivo mount exited with status {process.returncode}")
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster: DevCluster, *wrapper: str, flags: tuple[str, ...] = ()) -> Iterator[Path]:
+    """Mounts the volume in east from a new PID namespace, as a container does, and yields the mount point.
+
+    wrapper precedes the command, and flags go to `kivo mount`. The script may rename the mount point's parent to parent*.
+    """
+    mount_point, state_path = cluster.scratch / "parent" / "mount", cluster.scratch / "mount.state"
+    mount_point.mkdir(parents=True)
+    configuration_path = cluster.directory / "clients" / "east" / "client.yaml"
+    arguments = [KIVO, "mount", *flags, "--config", configuration_path, "--state-file", state_path, mount_point]
+    process = subprocess.Popen(["unshare", "--pid", "--kill-child=TERM", *wrapper, *arguments], stderr=subprocess.DEVNULL)
+    try:
+        wait_until_mounted(process, state_path)
+        yield mount_point
+    finally:
+        for parent in cluster.scratch.glob("parent*"):
+            cluster.run_command("umount", "--lazy", parent / "mount", check=False)
+        process.kill()
 
 
 class ExtraMount:
@@ -27,10 +56,7 @@ class ExtraMount:
         self.path.mkdir()
         prefix = ["unshare", "--pid", "--kill-child=TERM"] if self.is_hidden else []
         self.process = subprocess.Popen([*prefix, KIVO, *self.arguments], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        while not self.state_path.exists():
-            if self.process.poll() is not None:
-                raise RuntimeError(f"kivo mount exited with status {self.process.returncode}")
-            time.sleep(0.1)
+        wait_until_mounted(self.process, self.state_path)
         (supervisor_pid,) = list_children(self.process.pid) if self.is_hidden else [self.process.pid]
         (daemon_pid,) = list_children(supervisor_pid)
         self.supervisor_pidfd, self.daemon_pidfd = os.pidfd_open(supervisor_pid), os.pidfd_open(daemon_pid)
