@@ -59,7 +59,7 @@ csi:
     create: true
     name: kivo
     reclaimPolicy: Delete
-    # parent, mode, uid and gid of provisioned directories.
+    # parent, mode, uid and gid of provisioned directories, in quotes: {mode: "2770", gid: "33"}.
     parameters: {}
     # ro, idmap, cache-size=SIZE and log-level=LEVEL.
     mountOptions: []

@@ -8,7 +8,7 @@ imagePullPolicy: {{ .Values.image.pullPolicy }}
 {{/* Takes (list ROOT COMPONENT). */}}
 {{- define "kivo.labels" -}}
 app.kubernetes.io/name: kivo
-app.kubernetes.io/instance: {{ (first .).Release.Name }}
+app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
 app.kubernetes.io/component: {{ last . }}
 {{- end }}
 
@@ -34,4 +34,20 @@ runAsGroup: 7400
 fsGroup: 7400
 fsGroupChangePolicy: OnRootMismatch
 seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{/* Takes (list PATH VALUE), and fails if VALUE is or contains a number or a boolean. */}}
+{{- define "kivo.requireStrings" -}}
+{{- $path := first . }}
+{{- $value := last . }}
+{{- if or (kindIs "map" $value) (kindIs "slice" $value) }}
+{{- range $key, $child := $value }}{{ include "kivo.requireStrings" (list (printf "%s.%v" $path $key) $child) }}{{ end }}
+{{- else if not (or (kindIs "string" $value) (kindIs "invalid" $value)) }}
+{{- fail (printf "%s was read as %v, which is no string: put the value in quotes, or use --set-string" $path $value) }}
+{{- end }}
+{{- end }}
+
+{{/* Helm holds numbers as floats, and would print 33554432 as 3.3554432e+07. */}}
+{{- define "kivo.formatNumber" -}}
+{{ if and (kindIs "float64" .) (eq . (floor .)) }}{{ int64 . }}{{ else }}{{ . }}{{ end }}
 {{- end }}

@@ -35,7 +35,7 @@ metadata:
   labels: {{- $labels | nindent 4 }}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: {{ . }}, name: {{ $name }}}
 subjects:
-  - {kind: ServiceAccount, name: {{ $name }}, namespace: {{ $.Release.Namespace }}}
+  - {kind: ServiceAccount, name: {{ $name }}, namespace: {{ $.Release.Namespace | quote }}}
 {{- end }}
 ---
 apiVersion: apps/v1
@@ -79,5 +79,5 @@ spec:
         - name: socket
           emptyDir: {}
         - name: config
-          secret: {secretName: {{ .Values.csi.clientSecret }}, defaultMode: 0440}
+          secret: {secretName: {{ .Values.csi.clientSecret | quote }}, defaultMode: 0440}
 {{- end }}

@@ -10,7 +10,7 @@ spec:
   podInfoOnMount: true
   # The kubelet would otherwise walk the whole volume to apply fsGroup.
   fsGroupPolicy: None
-  # The kubelet then publishes each volume periodically, which replaces a mount whose supervisor has died.
+  # The kubelet then publishes each volume periodically, which replaces a mount that is dead or that a restore has outdated.
   requiresRepublish: true
   volumeLifecycleModes: [Persistent]
 {{- with .Values.csi.storageClass }}
@@ -19,7 +19,7 @@ spec:
 apiVersion: storage.k8s.io/v1
 kind: StorageClass
 metadata:
-  name: {{ .name }}
+  name: {{ .name | quote }}
   labels: {{- include "kivo.labels" (list $ "csi") | nindent 4 }}
 provisioner: {{ include "kivo.driverName" $ }}
 reclaimPolicy: {{ .reclaimPolicy }}

@@ -13,12 +13,12 @@ spec:
   selector:
     matchLabels:
       {{- include "kivo.labels" (list $ "csi-node") | nindent 6 }}
-      kivo.kivane.io/region: {{ .name }}
+      kivo.kivane.io/region: {{ .name | quote }}
   template:
     metadata:
       labels:
         {{- include "kivo.labels" (list $ "csi-node") | nindent 8 }}
-        kivo.kivane.io/region: {{ .name }}
+        kivo.kivane.io/region: {{ .name | quote }}
     spec:
       automountServiceAccountToken: false
       priorityClassName: system-node-critical
@@ -76,7 +76,7 @@ spec:
             - {name: registration, mountPath: /registration}
       volumes:
         - name: secret
-          secret: {secretName: {{ $csi.clientSecret }}}
+          secret: {secretName: {{ $csi.clientSecret | quote }}}
         - name: socket
           hostPath: {path: {{ $pluginDirectory }}, type: DirectoryOrCreate}
         - name: state

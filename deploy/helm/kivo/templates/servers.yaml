@@ -4,7 +4,7 @@
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ .name }}
+  name: {{ .name | quote }}
   labels: {{- include "kivo.labels" (list $ "server") | nindent 4 }}
   annotations: {{- toYaml $.Values.server.serviceAnnotations | nindent 4 }}
 spec:
@@ -13,29 +13,29 @@ spec:
   publishNotReadyAddresses: true
   selector:
     {{- include "kivo.labels" (list $ "server") | nindent 4 }}
-    kivo.kivane.io/node: {{ .name }}
+    kivo.kivane.io/node: {{ .name | quote }}
   ports:
     - {name: kivo, port: 7400, targetPort: kivo}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ .name }}
+  name: {{ .name | quote }}
   labels: {{- include "kivo.labels" (list $ "server") | nindent 4 }}
 spec:
   replicas: 1
-  serviceName: {{ .name }}
+  serviceName: {{ .name | quote }}
   # An upgrade must not restart two regions at once: delete the pods one at a time.
   updateStrategy: {type: OnDelete}
   selector:
     matchLabels:
       {{- include "kivo.labels" (list $ "server") | nindent 6 }}
-      kivo.kivane.io/node: {{ .name }}
+      kivo.kivane.io/node: {{ .name | quote }}
   template:
     metadata:
       labels:
         {{- include "kivo.labels" (list $ "server") | nindent 8 }}
-        kivo.kivane.io/node: {{ .name }}
+        kivo.kivane.io/node: {{ .name | quote }}
       annotations:
         prometheus.io/scrape: "true"
         prometheus.io/port: "7401"
@@ -62,7 +62,7 @@ spec:
           args:
             - |
               {{- range $name, $value := . }}
-              echo {{ $value | squote }} >/proc/sys/{{ replace "." "/" $name }} || echo "cannot set {{ $name }}" >&2
+              echo {{ include "kivo.formatNumber" $value | squote }} >/proc/sys/{{ replace "." "/" $name }} || echo "cannot set {{ $name }}" >&2
               {{- end }}
           securityContext: {privileged: true, runAsNonRoot: false, runAsUser: 0}
       {{- end }}
@@ -83,16 +83,16 @@ spec:
             - {name: data, mountPath: /var/lib/kivo}
       volumes:
         - name: config
-          secret: {secretName: {{ .name }}, defaultMode: 0440}
+          secret: {secretName: {{ .name | quote }}, defaultMode: 0440}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
         {{- with $.Values.server.storageClassName }}
-        storageClassName: {{ . }}
+        storageClassName: {{ . | quote }}
         {{- end }}
         resources:
-          requests: {storage: {{ $.Values.server.storageSize }}}
+          requests: {storage: {{ include "kivo.formatNumber" $.Values.server.storageSize | quote }}}
 {{- end }}
 {{- if .Values.server.nodes }}
 ---

@@ -1,0 +1,54 @@
+package helm_test
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
+)
+
+// renderChart returns the manifests or the error message for a values file with the text values.
+func renderChart(t *testing.T, values string) (string, error) {
+	t.Helper()
+	command := exec.Command(devtest.RequireTool(t, "helm"), "template", "kivo", "kivo", "--values", "-")
+	command.Stdin = strings.NewReader(values)
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func TestValuesKeepTheirText(t *testing.T) {
+	for values, expected := range map[string]string{
+		`{}`: `echo '0' >/proc/sys/net/ipv4/tcp_slow_start_after_idle`,
+		`csi: {storageClass: {parameters: {mode: "0770"}}}`:                `mode: "0770"`,
+		`csi: {storageClass: {parameters: {gid: "1000680000"}}}`:           `gid: "1000680000"`,
+		`csi: {storageClass: {name: "010"}}`:                               `name: "010"`,
+		`csi: {storageClass: null}`:                                        `kind: CSIDriver`,
+		`image: {tag: "1.10"}`:                                             `image: "kivo:1.10"`,
+		`server: {sysctls: {net.core.rmem_max: 33554432}}`:                 `echo '33554432' >/proc/sys/net/core/rmem_max`,
+		`server: {storageSize: 1234567890123}`:                             `storage: "1234567890123"`,
+		`{regions: [{name: "no", labelValue: "01"}], server: {nodes: []}}`: `kivo.kivane.io/region: "no"`,
+	} {
+		output, err := renderChart(t, values)
+		require.NoError(t, err, "%s: %s", values, output)
+		assert.Contains(t, output, expected, values)
+	}
+}
+
+func TestValuesThatHelmHasChangedAreRefused(t *testing.T) {
+	for values, expected := range map[string]string{
+		`csi: {storageClass: {parameters: {mode: 0770}}}`:                 "csi.storageClass.parameters.mode was read as 504",
+		`csi: {storageClass: {parameters: {gid: 1000680000}}}`:            "csi.storageClass.parameters.gid was read as",
+		`csi: {storageClass: {create: "false"}}`:                          `csi.storageClass.create is the string "false"`,
+		`image: {tag: 1.10}`:                                              "image.tag was read as 1.1,",
+		`{regions: [{name: east, labelValue: 010}], server: {nodes: []}}`: "regions.0.labelValue was read as 8",
+		`server: {serviceAnnotations: {internal: yes}}`:                   "server.serviceAnnotations.internal was read as true",
+	} {
+		output, err := renderChart(t, values)
+		require.Error(t, err, values)
+		assert.Contains(t, output, expected, values)
+	}
+}
