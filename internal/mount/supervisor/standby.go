@@ -17,7 +17,7 @@ import (
 )
 
 // terminationPollInterval bounds the time to notice a killed supervisor that has a thread blocked in the kernel.
-const terminationPollInterval = 100 * time.Millisecond
+const terminationPollInterval = 500 * time.Millisecond
 
 // ErrNoResumableSupervisor reports that a state file does not name a running supervisor with [Options.IsResumable].
 var ErrNoResumableSupervisor = errors.New("no resumable supervisor is running")
@@ -148,7 +148,12 @@ func waitForTermination(ctx context.Context, process processIdentity) {
 		}()
 	}
 	for ctx.Err() == nil && !process.isTerminated() {
-		wait.UntilClosed(exited, terminationPollInterval)
+		select {
+		case <-exited:
+		case <-ctx.Done():
+		// All standbys of a process wake up together.
+		case <-time.After(time.Until(time.Now().Truncate(terminationPollInterval).Add(terminationPollInterval))):
+		}
 	}
 }
 
