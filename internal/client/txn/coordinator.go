@@ -58,11 +58,12 @@ type Backend interface {
 // only under WithCaller. After any other error, which comes from the backend or the
 // context, the operation may or may not take effect.
 type Coordinator struct {
-	backend    Backend
-	placer     *placer
-	lastNumber atomic.Uint64
-	unresolved unresolvedTable
-	keepAlives keepAliveTable
+	backend     Backend
+	placer      *placer
+	lastNumber  atomic.Uint64
+	unresolved  unresolvedTable
+	keepAlives  keepAliveTable
+	inodeCounts inodeCounts
 	// ctx ends on Close, and with it the work in background.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -74,6 +75,7 @@ func New(backend Backend, shardCount int) *Coordinator {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Coordinator{backend: backend, placer: newPlacer(backend, shardCount), ctx: ctx, cancel: cancel}
 	c.unresolved.byDirectory = map[volume.InodeID]map[chan struct{}]struct{}{}
+	c.inodeCounts.shards = make([]shardInodeCount, shardCount)
 	return c
 }
 
