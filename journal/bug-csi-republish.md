@@ -5,7 +5,6 @@
 - **Cause.** The driver removed the dead mount first. The container's mount is a slave of that one, and receives only what is mounted on top of it.
 - **Failed attempt.** The new mount covered the dead one, and so reached the container. It arrived with the host's flags, which
   [made a read-only volume writable](bug-csi-read-only-volume.md). After a `SIGTERM` it did not arrive at all, because the supervisor had left nothing to cover. The attempt was undone.
-- **Open.** The container must restart. Also, from the code: between an unmount and the next successful publish the target is an empty directory of the node,
-  which a container that starts then would get. Whether a kubelet starts one then is not tested.
-- **Tests.** `regression/connectors/csi_republish_does_not_reach_container.py` is expected to fail. `csi_read_only_volume_becomes_writable.py` shows that a restart
-  after the publish helps. Both use `unshare` in place of a kubelet.
+- **Fix.** The connection now outlives the supervisor, so no replacement is needed; see [CSI standby](csi-standby.md). A mount that
+  is replaced all the same, as after a restore, still needs a restart of the container.
+- **Tests.** `regression/connectors/csi_republish_does_not_reach_container.py` and `csi_read_only_volume_becomes_writable.py`. Both use `unshare` in place of a kubelet.

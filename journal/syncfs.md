@@ -28,3 +28,23 @@ read in another region.
 
 Mounting as `fuseblk` was rejected. Every mount would need a loop device, which containers lack, and would appear to be a local disk.
 It would not help on 6.1 or 6.12 either.
+
+## Second attempt: `fuseblk` on a loop device
+
+[The patch](syncfs-fuseblk.patch) applies to d137f2c, and with it `regression/mount/syncfs_saves_nothing.py` passes on 7.3. The condition for
+adopting it was that a paused or cut-off mount can still be unmounted. Each row ran once on 7.3, with an idle mount; the times include the start of Python.
+
+| State | Action | `fuse` | `fuseblk` |
+|---|---|---|---|
+| Daemon paused | `umount2(0)` | 0.17 s | blocked, and survived `SIGKILL` |
+| Daemon paused | `umount2(MNT_DETACH)`, as in `fusermount3 -uz` | 0.17 s | blocked, and survived `SIGKILL` |
+| Daemon paused | exit of the last process in a detached mount | at once | blocked in `do_exit` |
+| Daemon paused | `umount2(MNT_FORCE \| MNT_DETACH)` | 0.12 s | 0.17 s |
+| Cut off | `umount2(0)` | 0.12 s | 0.12 s |
+
+Each blocked call returned only when the daemon was resumed, after 3.5 s. Its stack was `cleanup_mnt`, `fuse_kill_sb_blk`, `fuse_conn_destroy`,
+`request_wait_answer`. **`fuse_conn_destroy` decides it:** a `fuseblk` connection sends `FUSE_DESTROY` as a forced request, which no signal ends.
+By then the mount has no path, so `umount -f` cannot help. A container that exits last would hang its runtime.
+
+Rejected. The other conditions (hosts without loop devices, 900 mounts, leaked devices) were therefore not tried. The mount table showed
+`fuseblk.kivo` on `/dev/loop0`, which loses the path of the configuration. The limit stays in `docs/semantics.md` until a kernel has `FUSE_HAS_SYNCFS`.
