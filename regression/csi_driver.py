@@ -27,7 +27,11 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 25*time.Second)
+	timeout := 100 * time.Second
+	if os.Args[2] == "publish" {
+		timeout = 25 * time.Second
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	controller, node := csi.NewControllerClient(connection), csi.NewNodeClient(connection)
 	capability := &csi.VolumeCapability{

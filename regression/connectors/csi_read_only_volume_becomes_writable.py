@@ -1,7 +1,7 @@
 """A container's read-only volume becomes writable when the CSI driver replaces a dead mount.
 
 Trigger: a container has a published volume as a read-only rslave bind mount (volumeMounts with `readOnly: true` and
-`mountPropagation: HostToContainer`). The supervisor is killed, and NodePublishVolume is repeated.
+`mountPropagation: HostToContainer`). The supervisor is killed while the driver is stopped, and NodePublishVolume is repeated.
 Expected: the container cannot overwrite a file. After a restart it reads the file, and still cannot overwrite it.
 With --outage the first repeated publish fails in a partition.
 With --terminate the supervisor gets SIGTERM instead. With --control it gets no signal.
@@ -31,7 +31,8 @@ def run_in_container(container: subprocess.Popen[str], command: str) -> str:
 
 
 def check(is_control: bool) -> None:
-    with DevCluster("--shards", "4", "--mounts-per-region", "0") as cluster, run_driver(cluster) as call, contextlib.ExitStack() as cleanup:
+    with DevCluster("--shards", "4", "--mounts-per-region", "0") as cluster, contextlib.ExitStack() as driver, contextlib.ExitStack() as cleanup:
+        call = driver.enter_context(run_driver(cluster))
         pods, container_path = cluster.scratch / "pods", cluster.scratch / "data"
         pods.mkdir()
         container_path.mkdir()
@@ -49,10 +50,12 @@ def check(is_control: bool) -> None:
 
         if "--outage" in sys.argv:
             cluster.inject_fault("partition", "east")
+        driver.close()
         if not is_control:
             state = json.loads(next((cluster.scratch / "mounts").glob("*.json")).read_text())
             os.kill(state["supervisor_pid"], signal.SIGTERM if "--terminate" in sys.argv else signal.SIGKILL)
         time.sleep(8)
+        driver.enter_context(run_driver(cluster))
         if "--outage" in sys.argv:
             print("publish in the partition:", call("publish", volume_id, target, check=False).stderr.strip()[-200:])
             cluster.inject_fault("heal", "all")
