@@ -127,7 +127,7 @@ func (options *benchOptions) runBenchmark(command *cobra.Command) error {
 	}
 	options.Host, options.RunID = cmp.Or(options.Host, host), cmp.Or(options.RunID, generateRunID())
 	options.Seed, options.FileSize = cmp.Or(options.Seed, rand.Uint64()), int64(options.fileSize)
-	options.MountCommand = []string{executable, "mount"}
+	options.MountCommand = append([]string{executable, "mount"}, devcluster.GetMountFlags()...)
 	if err := errors.Join(options.parseStartTime(command), options.Validate()); err != nil {
 		return usageError{err}
 	}

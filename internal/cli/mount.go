@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	mountDaemonCommand = "mount-daemon"
-	minMountCacheSize  = 1 << 20
+	mountDaemonCommand  = "mount-daemon"
+	hiddenCallersOption = "allow-hidden-callers"
+	minMountCacheSize   = 1 << 20
 	// rootLogDirectory holds the default log files of root's detached mounts.
 	rootLogDirectory = "/var/log/kivo"
 	// supervisorThreadCount is GOMAXPROCS of a supervisor.
@@ -40,12 +41,13 @@ func init() {
 
 // daemonOptions are the flags that kivo mount passes on to its daemon.
 type daemonOptions struct {
-	region          string
-	name            string
-	subdirectory    string
-	metricsAddress  string
-	cacheSize       config.ByteSize
-	allowsIDMapping bool
+	region              string
+	name                string
+	subdirectory        string
+	metricsAddress      string
+	cacheSize           config.ByteSize
+	allowsIDMapping     bool
+	allowsHiddenCallers bool
 }
 
 func (options *daemonOptions) addFlags(flags *pflag.FlagSet) {
@@ -56,6 +58,8 @@ func (options *daemonOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&options.metricsAddress, "metrics-address", "", "serve /metrics, /healthz, /readyz and pprof on `host:port`")
 	flags.Var(&options.cacheSize, "cache-size", "memory for cached metadata and data")
 	flags.BoolVar(&options.allowsIDMapping, "idmap", false, "allow ID-mapped mounts, for containers in user namespaces (Linux 6.12 and later)")
+	flags.BoolVar(&options.allowsHiddenCallers, hiddenCallersOption, false,
+		"serve callers that /proc does not show, as on a mount without root; their ambiguous calls fail")
 }
 
 func (options *daemonOptions) getArguments(global *globalOptions) []string {
@@ -64,6 +68,7 @@ func (options *daemonOptions) getArguments(global *globalOptions) []string {
 		"--region=" + options.region, "--name=" + options.name, "--subdir=" + options.subdirectory,
 		"--metrics-address=" + options.metricsAddress, "--cache-size=" + strconv.FormatInt(int64(options.cacheSize), 10),
 		"--idmap=" + strconv.FormatBool(options.allowsIDMapping),
+		"--" + hiddenCallersOption + "=" + strconv.FormatBool(options.allowsHiddenCallers),
 	}
 }
 
@@ -236,8 +241,9 @@ func (options *daemonOptions) runDaemon(ctx context.Context, global *globalOptio
 			Logger:     slog.With("mount", options.name),
 			Registerer: registry,
 		},
-		Subdirectory:    options.subdirectory,
-		AllowsIDMapping: options.allowsIDMapping,
-		OnConnect:       connection.Store,
+		Subdirectory:        options.subdirectory,
+		AllowsIDMapping:     options.allowsIDMapping,
+		AllowsHiddenCallers: options.allowsHiddenCallers,
+		OnConnect:           connection.Store,
 	})
 }

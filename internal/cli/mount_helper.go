@@ -50,13 +50,17 @@ func newMountHelperCommand(*globalOptions) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringArrayVarP(&optionLists, "options", "o", nil, "comma-separated `options`: ro, noexec, idmap, and KEY=VALUE for "+strings.Join(valueMountOptions, ", "))
+	flags.StringArrayVarP(&optionLists, "options", "o", nil, "comma-separated `options`: "+describeMountOptions())
 	flags.BoolVarP(&isSloppy, "sloppy", "s", false, "ignore unknown options")
 	flags.BoolVarP(&isFake, "fake", "f", false, "check the options without mounting")
 	flags.BoolP("no-mtab", "n", false, "accepted for mount(8)")
 	flags.BoolP("verbose", "v", false, "accepted for mount(8)")
 	flags.StringP("types", "t", "", "accepted for mount(8)")
 	return command
+}
+
+func describeMountOptions() string {
+	return "ro, noexec, idmap, " + hiddenCallersOption + ", or KEY=VALUE for " + strings.Join(valueMountOptions, ", ")
 }
 
 // translateMountOptions converts the options of fstab into flags of kivo mount.
@@ -69,13 +73,13 @@ func translateMountOptions(optionList string, isSloppy bool) ([]string, error) {
 			flags = append(flags, "--read-only")
 		case option == "noexec" || option == "exec":
 			flags = append(flags, fmt.Sprintf("--no-exec=%t", option == "noexec"))
-		case option == "idmap":
-			flags = append(flags, "--idmap")
+		case option == "idmap" || option == hiddenCallersOption:
+			flags = append(flags, "--"+option)
 		case hasValue && slices.Contains(valueMountOptions, key):
 			flags = append(flags, "--"+option)
 		case isSloppy || slices.Contains(ignoredMountOptions, key) || strings.HasPrefix(key, "x-"):
 		default:
-			return nil, usageError{fmt.Errorf("mount option %q is not supported: expected ro, noexec, idmap, or KEY=VALUE for %s", option, strings.Join(valueMountOptions, ", "))}
+			return nil, usageError{fmt.Errorf("mount option %q is not supported: expected %s", option, describeMountOptions())}
 		}
 	}
 	return flags, nil

@@ -8,9 +8,9 @@ import (
 )
 
 func TestTranslateMountOptions(t *testing.T) {
-	flags, err := translateMountOptions("_netdev,ro,subdir=/a=b,x-systemd.requires=x,cache-size=1GiB", false)
+	flags, err := translateMountOptions("_netdev,ro,subdir=/a=b,x-systemd.requires=x,cache-size=1GiB,allow-hidden-callers", false)
 	require.NoError(t, err)
-	assert.Equal(t, []string{"--read-only", "--subdir=/a=b", "--cache-size=1GiB"}, flags)
+	assert.Equal(t, []string{"--read-only", "--subdir=/a=b", "--cache-size=1GiB", "--allow-hidden-callers"}, flags)
 
 	// mount(8) adds the three restrictions for the option user.
 	flags, err = translateMountOptions("rw,noexec,nosuid,nodev,user", false)

@@ -88,10 +88,12 @@ func getMountFlags(request *csi.NodePublishVolumeRequest) ([]string, error) {
 // translateMountFlags returns the flags of kivo mount for options. Errors omit their values, which may be secret.
 func translateMountFlags(options []string) (flags []string, err error) {
 	for _, option := range options {
-		if key, _, hasValue := strings.Cut(option, "="); option == "idmap" || hasValue && (key == "cache-size" || key == "log-level") {
+		if key, _, hasValue := strings.Cut(option, "="); option == "idmap" || option == "allow-hidden-callers" ||
+			hasValue && (key == "cache-size" || key == "log-level") {
 			flags = append(flags, "--"+option)
 		} else if !slices.Contains([]string{"ro", "rw", "nosuid", "nodev", "noatime"}, option) {
-			return nil, status.Errorf(codes.InvalidArgument, "mount option %q is not supported: expected ro, idmap, cache-size=SIZE or log-level=LEVEL", key)
+			return nil, status.Errorf(codes.InvalidArgument,
+				"mount option %q is not supported: expected ro, idmap, allow-hidden-callers, cache-size=SIZE or log-level=LEVEL", key)
 		}
 	}
 	if slices.Contains(options, "ro") {

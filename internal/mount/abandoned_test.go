@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/tools/devcluster"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -33,7 +34,9 @@ func TestMountReplacesOneKilledInANotification(t *testing.T) {
 		require.NoError(t, errors.Join(unix.Kill(state.SupervisorPID, unix.SIGSTOP), unix.Kill(state.DaemonPID, unix.SIGKILL), unix.Kill(state.SupervisorPID, unix.SIGKILL)))
 
 		watchdog := time.AfterFunc(2*waitTimeout, func() { _ = supervisor.ForceUnmount(mountPoint) })
-		cluster.Run("mount", mountPoint, "--detach", "--config", cluster.ClientConfigs["west"], "--state-file", stateFile, "--log-file", stateFile+".log")
+		cluster.Run(append([]string{
+			"mount", mountPoint, "--detach", "--config", cluster.ClientConfigs["west"], "--state-file", stateFile, "--log-file", stateFile + ".log",
+		}, devcluster.GetMountFlags()...)...)
 		require.True(t, watchdog.Stop(), "kivo mount waited for the killed mount")
 		require.True(t, isPresent(mountPoint+"/file"))
 	})

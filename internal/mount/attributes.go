@@ -107,7 +107,7 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 	}
 	attributes, err := handler.changeAttributes(inode, input)
 	if err != nil {
-		return handler.getChangeStatus(&input.InHeader, err)
+		return getStatus(err)
 	}
 	if dentry.IsAlias(inode) {
 		// The reply updates only the alias.
@@ -157,7 +157,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	}
 	// The request names no descriptor, except for a truncation.
 	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.pages.hasUnsavedWrites(inode) && threadinfo.ReadSystemCall(input.Pid).IsDescriptorChange()
-	return handler.inodes.SetAttributes(handler.getChangeContext(input, inode), handler.aliases.GetInode(inode), change)
+	return handler.inodes.SetAttributes(handler.withCaller(&input.InHeader), handler.aliases.GetInode(inode), change)
 }
 
 func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {

@@ -31,8 +31,6 @@ type kernelNotifier interface {
 	CloseFile(target supervisor.Target)
 	ProbeSharedLock(target supervisor.Target) error
 	CheckParent(nodeID, parentID uint64) error
-	ResumeProbes(target supervisor.Target) error
-	ReadPermissions(nodeID uint64) (supervisor.Permissions, error)
 }
 
 // cacheCore is what the parts of a [kernelCache] share. Their one mutex makes a recall atomic across names, attributes and pages.

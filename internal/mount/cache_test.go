@@ -76,14 +76,6 @@ func (kernel *fakeKernel) WriteBackPages(target supervisor.Target) error {
 	return kernel.record(true, "write back %d", target.NodeID)
 }
 
-func (kernel *fakeKernel) ResumeProbes(target supervisor.Target) error {
-	return kernel.record(true, "resume probes %d", target.NodeID)
-}
-
-func (kernel *fakeKernel) ReadPermissions(nodeID uint64) (supervisor.Permissions, error) {
-	return supervisor.Permissions{}, kernel.record(false, "read permissions %d", nodeID)
-}
-
 func (*fakeKernel) CloseFile(supervisor.Target) {}
 
 func (kernel *fakeKernel) SyncFile(target supervisor.Target) error {

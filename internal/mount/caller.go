@@ -17,54 +17,28 @@ const overridingCapabilities = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<
 // withCaller returns the context of a mutation of the request's node or of names. The kernel has checked the
 // permissions on the inodes that it looked up; the shards repeat that on those that the mutation meets.
 func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) context.Context {
-	caller, class := handler.readCaller(header, names)
-	switch class {
-	case callerUnrestricted:
+	caller, isRestricted := handler.readCaller(header, names...)
+	if !isRestricted {
 		return handler.ctx
-	case callerHidden:
-		handler.hiddenChecks = hiddenChecks{header.Unique, handler.listPassedChecks(header, names)}
-		inferPrivileges(&caller, handler.hiddenChecks.checks)
-		if len(caller.ApprovedInodes) > 0 && handler.mayLackCapability(header, handler.hiddenChecks.checks[0]) {
-			caller.ApprovedInodes = nil
-		}
-	case callerRestricted:
 	}
 	return client.WithCaller(handler.ctx, caller)
 }
 
-// getCaller reports false for a caller that no permission restricts. One that /proc hides has only its user and primary group.
-func (handler *handler) getCaller(header *fuse.InHeader) (_ client.Caller, isRestricted bool) {
-	caller, class := handler.readCaller(header, nil)
-	return caller, class != callerUnrestricted
-}
-
-type callerClass int
-
-const (
-	callerRestricted callerClass = iota
-	callerUnrestricted
-	// callerHidden has unknown groups and capabilities, even if it is user 0.
-	callerHidden
-)
-
-func (handler *handler) readCaller(header *fuse.InHeader, names []client.Name) (client.Caller, callerClass) {
+// readCaller reports false for a caller that no permission restricts. A hidden one has only its user and primary group, even as user 0.
+func (handler *handler) readCaller(header *fuse.InHeader, names ...client.Name) (_ client.Caller, isRestricted bool) {
 	status := threadinfo.ReadStatus(header.Pid)
 	caller := client.Caller{UID: header.Uid, Groups: append(handler.getVolumeGroups(header.Pid, status), header.Gid)}
-	capabilities, err := status.GetCapabilities()
-	switch {
-	case err != nil:
-		return caller, callerHidden
-	case capabilities&overridingCapabilities == 0:
-		return caller, callerRestricted
-	case threadinfo.HasOwnIDMaps(header.Pid):
-		return client.Caller{}, callerUnrestricted
+	if capabilities, _ := status.GetCapabilities(); capabilities&overridingCapabilities == 0 {
+		return caller, true
+	} else if threadinfo.HasOwnIDMaps(header.Pid) {
+		return client.Caller{}, false
 	}
 	seen := []client.Inode{handler.getInode(header.NodeId)}
 	for _, name := range names {
 		seen = append(seen, handler.aliases.GetInode(name.Directory), handler.getResolvedInode(name))
 	}
 	caller.ApprovedInodes = handler.selectMappedInodes(header.Pid, seen)
-	return caller, callerRestricted
+	return caller, true
 }
 
 // isUnrestrictedRoot reports whether a thread of user uid is known to pass every permission check.

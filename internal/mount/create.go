@@ -96,7 +96,7 @@ func (handler *handler) mayOpenUnchecked(request *fuse.OpenIn, attributes *fuse.
 	if !attributes.IsRegular() || request.Flags&syscall.O_TRUNC != 0 && handler.cache.pages.checkNotExecuting(handler.cache.getIdentity(request.NodeId)) != nil {
 		return false
 	}
-	caller, isRestricted := handler.getCaller(&request.InHeader)
+	caller, isRestricted := handler.readCaller(&request.InHeader)
 	file := &metapb.Attributes{Mode: attributes.Mode, Uid: attributes.Uid}
 	return !isRestricted || posix.HasAccess(file, caller.UID, slices.Contains(caller.Groups, attributes.Gid), posix.GetOpenAccess(int(request.Flags)))
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/suspend"
 )
 
@@ -43,6 +44,8 @@ type Options struct {
 	Subdirectory string
 	// AllowsIDMapping permits ID-mapped mounts of this one. Most requests then read their caller from /proc.
 	AllowsIDMapping bool
+	// AllowsHiddenCallers serves callers that /proc does not show. Without it they are refused, and [Serve] fails if that could be any.
+	AllowsHiddenCallers bool
 	// OnConnect, if not nil, is called when the daemon has a session.
 	OnConnect func(*client.Client)
 }
@@ -55,6 +58,9 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	defer cancel()
 	if err := fusedev.CheckPageLimit(fusedev.PageLimitPath); err != nil {
 		return err
+	}
+	if err := threadinfo.CheckAccess(); err != nil && !options.AllowsHiddenCallers {
+		return fmt.Errorf("the mount cannot identify its callers: %w; run it as root with its own /proc, or pass --allow-hidden-callers", err)
 	}
 	// The timer stays open, because workers answer requests until the process exits.
 	timer, err := fusedev.NewExpiryTimer(fusedev.ExpiryPeriod)

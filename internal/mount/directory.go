@@ -128,7 +128,6 @@ func (handler *handler) ReadDirPlus(_ <-chan struct{}, input *fuse.ReadIn, out *
 
 // fillListedEntry saves the kernel a lookup if the name is leased and needs no special handling. Otherwise the node ID stays 0.
 func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, out *fuse.EntryOut) {
-	sequence := handler.names.GetSequence()
 	entry, isLeased := handler.inodes.LookupCached(name.Directory, name.Name)
 	// The size of an open file changes only after refreshPages.
 	if !isLeased || entry.Inode != inode || handler.cache.pages.isOpen(inode) || handler.cache.pages.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
@@ -149,9 +148,7 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 	handler.fillEntry(inode, &entry, out)
 	out.SetEntryTimeout(timeout)
 	// A listing shares the lock of the directory.
-	if sources, hasUnknown := handler.names.GetSources(name, &entry); len(sources) > 0 || hasUnknown {
-		handler.names.AddBarrier(name, inode, sequence)
-	}
+	handler.names.SettleName(name, inode, handler.reply.startTime)
 	handler.recordName(name, inode, &entry, out)
 }
 

@@ -76,9 +76,6 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 	if flags&syscall.O_TRUNC != 0 {
 		file.noteOverwrite(byteRange{0, volume.MaxFileSize})
 		handler.cache.sizes.noteTruncation(inode, 0)
-		if !isCreated {
-			handler.cache.sizes.noteTruncatingOpen(inode, handler.reply.threadID)
-		}
 	} else if file.usesKernelSize() {
 		handler.refreshAfterOpen(file, attributes.Size)
 	}

@@ -35,14 +35,14 @@ type fileSystem struct {
 	pruneNode func(nodeID uint64) error
 	// isEvicting is set while the entries of unlinked inodes are being dropped.
 	isEvicting atomic.Bool
-	// linkChecks has one element for each confirmLinks in progress.
-	linkChecks chan struct{}
 	// lockWaiters has one element for each blocking lock request in progress.
 	lockWaiters   chan struct{}
 	lockRefreshes lockRefreshes
 	refusals      linkRefusals
 	mappedWrites  mappedWrites
 	startTime     time.Time
+	// These log the refusals of hidden callers, and of ambiguous writes and truncations.
+	hiddenCallerLog, ambiguousChangeLog refusalLog
 	// isRestart is set if a previous daemon has served the mount.
 	isRestart bool
 	// isDiscarded is set while the cluster refuses sessions because of a restore.
@@ -69,7 +69,6 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		directories:  newDirectoryTable(),
 		retentions:   newRetentionTable(table),
 		threadGroups: newGroupsCache(),
-		linkChecks:   make(chan struct{}, maxLinkCheckCount),
 		lockWaiters:  make(chan struct{}, maxLockWaiterCount),
 		isRestart:    table.GetCapabilities() != 0,
 		startTime:    time.Now(),
@@ -77,6 +76,7 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 
 		recentCreators: newCreatorCache(),
 	}
+	created.hiddenCallerLog, created.ambiguousChangeLog = newRefusalLog(created.logger), newRefusalLog(created.logger)
 	cache.getPath = created.getPath
 	return created
 }
@@ -128,10 +128,6 @@ type request struct {
 	prefix *supervisor.RequestPrefix
 	// reply tracks what the reply lets the kernel cache.
 	reply reply
-	// hiddenChecks is from the last mutation of a caller that /proc hides.
-	hiddenChecks hiddenChecks
-	// isRepeatingLookup limits a LOOKUP to one repetition, so that a name that keeps changing cannot starve it.
-	isRepeatingLookup bool
 }
 
 // getInode returns the inode to pass to the client.

@@ -2,7 +2,6 @@ package mount_test
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -69,6 +68,7 @@ func (cluster *testCluster) addMount(t *testing.T, flags ...string) (mountPoint,
 		assert.NoError(t, supervisor.ForceUnmount(mountPoint))
 		waitUntil(t, "the supervisor has exited", func() bool { return !isPresent(stateFile) })
 	})
+	flags = append(flags, devcluster.GetMountFlags()...)
 	cluster.Run(append([]string{
 		"mount", mountPoint, "--detach", "--config", cluster.ClientConfigs["west"], "--state-file", stateFile, "--log-file", filepath.Join(directory, "log"),
 	}, flags...)...)
@@ -77,10 +77,12 @@ func (cluster *testCluster) addMount(t *testing.T, flags ...string) (mountPoint,
 
 // addMountInPIDNamespace runs a mount whose daemon cannot see its callers in /proc.
 func (cluster *testCluster) addMountInPIDNamespace(t *testing.T, region string) string {
-	return cluster.addForegroundMount(t, region, func(command *exec.Cmd) error {
-		command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
-		return command.Start()
-	})
+	return cluster.addForegroundMount(t, region, startInPIDNamespace)
+}
+
+func startInPIDNamespace(command *exec.Cmd) error {
+	command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
+	return command.Start()
 }
 
 // addMountWithoutFileHandles runs a mount that lacks CAP_DAC_READ_SEARCH.
@@ -89,18 +91,18 @@ func (cluster *testCluster) addMountWithoutFileHandles(t *testing.T, region stri
 }
 
 func startWithoutFileHandles(command *exec.Cmd) error {
-	result := make(chan error)
-	go func() {
-		// The thread exits with the goroutine.
-		runtime.LockOSThread()
-		result <- cmp.Or(unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_DAC_READ_SEARCH, 0, 0, 0), command.Start())
-	}()
-	return <-result
+	return startWithoutCapability(command, unix.CAP_DAC_READ_SEARCH)
 }
 
+func startWithoutCapability(command *exec.Cmd, capability uintptr) error {
+	return runOnOwnThread(func() error { return unix.Prctl(unix.PR_CAPBSET_DROP, capability, 0, 0, 0) }, command.Start)
+}
+
+// addForegroundMount runs a mount that serves hidden callers.
 func (cluster *testCluster) addForegroundMount(t *testing.T, region string, start func(*exec.Cmd) error) string {
 	mountPoint, stateFile := t.TempDir(), filepath.Join(t.TempDir(), "state")
-	command := exec.Command(cluster.Executable, "mount", mountPoint, "--config", cluster.ClientConfigs[region], "--state-file", stateFile)
+	command := exec.Command(cluster.Executable, "mount", mountPoint, "--config", cluster.ClientConfigs[region], "--state-file", stateFile,
+		"--allow-hidden-callers")
 	require.NoError(t, start(command))
 	t.Cleanup(func() { assert.NoError(t, errors.Join(command.Process.Signal(unix.SIGTERM), command.Wait())) })
 	waitUntil(t, "the mount is ready", func() bool { return isPresent(stateFile) })

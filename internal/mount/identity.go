@@ -19,14 +19,14 @@ import (
 //   - __d_unalias moves a directory to a new parent only if it gets the rename lock and the
 //     old parent's lock without waiting. Otherwise the lookup fails with ESTALE; see chooseDirectoryNode.
 //   - do_renameat2 fails without a request if the kernel has one name above the other; see hasNestedNode.
-func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32, sequence uint64) (client.Inode, error) {
+func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32) (client.Inode, error) {
 	if entry.IsDirectory() && handler.hasNestedNode(name, entry.Inode) && handler.mayServeRename(name, threadID) {
 		return handler.aliases.AddAlias(dentry.Alias{Inode: entry.Inode, Name: name, FileType: syscall.S_IFDIR, IsSingleUse: true})
 	}
 	if identity := handler.aliases.ReuseAlias(entry.Inode, name); identity != 0 {
 		return identity, nil
 	}
-	identity, err := handler.guardRenameTarget(name, entry, threadID, sequence)
+	identity, err := handler.guardRenameTarget(name, entry, threadID)
 	if err != nil || identity != entry.Inode || !entry.IsDirectory() {
 		return identity, err
 	}
@@ -42,8 +42,8 @@ func (handler *handler) recordName(name client.Name, identity client.Inode, foun
 	handler.aliases.UnlistName(name)
 	if found == nil {
 		handler.names.AddCreatedName(name, identity)
-	} else if sequence, possibleLinks := handler.names.AddName(name, found, out.EntryTimeout()); possibleLinks != nil {
-		handler.confirmLinks(possibleLinks, *found, sequence)
+	} else {
+		handler.names.AddName(name, found, out.EntryTimeout())
 	}
 }
 

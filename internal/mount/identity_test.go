@@ -70,30 +70,6 @@ func TestNodeIdentityWhileSupervisorIsPreempted(t *testing.T) {
 	})
 }
 
-// TestInvisibleCallerGetsNoOutdatedAlias removes a name while its lookup waits for a probe of the paused supervisor.
-func TestInvisibleCallerGetsNoOutdatedAlias(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("a PID namespace needs root")
-	}
-	runOnCluster(t, func(cluster *testCluster) {
-		var supervisor *exec.Cmd
-		hidden := cluster.addForegroundMount(t, "west", func(command *exec.Cmd) error {
-			supervisor, command.SysProcAttr = command, &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
-			return command.Start()
-		})
-		writeFile(t, cluster.east+"/source", nil)
-		openFile(t, hidden+"/source", unix.O_PATH)
-		require.NoError(t, unix.Rename(cluster.east+"/source", cluster.east+"/target"))
-		require.NoError(t, supervisor.Process.Signal(unix.SIGSTOP))
-		require.NoError(t, unix.Waitid(unix.P_PID, supervisor.Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
-		result := make(chan error)
-		go func() { result <- unix.Mkdir(hidden+"/target", 0o755) }()
-		time.Sleep(time.Second)
-		require.NoError(t, errors.Join(unix.Unlink(cluster.east+"/target"), supervisor.Process.Signal(unix.SIGCONT)))
-		require.NoError(t, <-result)
-	})
-}
-
 // testNodeIdentity checks that an inode keeps one kernel node in the west while another mount renames it.
 func testNodeIdentity(t *testing.T, cluster *testCluster) {
 	cluster.runInDirectory(t, "renamed_components", testRenamedComponents)
@@ -107,7 +83,10 @@ func testNodeIdentity(t *testing.T, cluster *testCluster) {
 
 func TestOpposingMovesOfInvisibleCallers(t *testing.T) { runWithInvisibleCallers(t, testOpposingMoves) }
 
-func TestReusedNamesOfInvisibleCallers(t *testing.T) { runWithInvisibleCallers(t, testReusedNames) }
+// A hidden caller gets ESTALE for a write at a size that a rival has changed, and for a call that loses two races with renames.
+func TestReusedNamesOfInvisibleCallers(t *testing.T) {
+	runWithInvisibleCallers(t, func(t *testing.T, cluster *testCluster) { raceReusedNames(t, cluster, unix.ENOENT, unix.ESTALE) })
+}
 
 func TestReplacedFileOfInvisibleCallers(t *testing.T) { runWithInvisibleCallers(t, testReplacedFile) }
 

@@ -16,12 +16,8 @@ import (
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
-const (
-	// hiddenCallerTimeout is the age at which a signal that the daemon cannot identify ends a query. It exceeds every failover.
-	hiddenCallerTimeout = 35 * time.Second
-	// signalPollInterval is the time between checks of an interrupted caller's signals.
-	signalPollInterval = 50 * time.Millisecond
-)
+// signalPollInterval is the time between checks of an interrupted caller's signals.
+const signalPollInterval = 50 * time.Millisecond
 
 // errCallerKilled ends the waits of a killed caller, but not a change that was already sent, as client.ErrAbandoned would.
 // The process exits and its locks are released after the reply, so the change must be decided before it.
@@ -65,8 +61,8 @@ func (call *interruptibleCall) handleInterrupt() {
 		return
 	}
 	for {
-		if cause := getInterruptCause(call.class, threadinfo.ReadStatus(call.threadID), time.Since(call.startTime)); cause != nil {
-			call.cancel(cause)
+		if isKilled(threadinfo.ReadStatus(call.threadID)) {
+			call.cancel(errCallerKilled)
 			return
 		}
 		select {
@@ -77,17 +73,10 @@ func (call *interruptibleCall) handleInterrupt() {
 	}
 }
 
-// getInterruptCause returns the cause with which to cancel a request of the given age, or nil to keep waiting.
-func getInterruptCause(class fusedev.OperationClass, caller threadinfo.Status, age time.Duration) error {
-	switch pending, err := caller.GetPendingSignals(); {
-	case pending&killSignals != 0:
-		return errCallerKilled
-	case err != nil && class == fusedev.ClassQuery && age >= hiddenCallerTimeout:
-		// The caller is in a PID namespace that the daemon cannot see, and may have been killed.
-		return context.Canceled
-	default:
-		return nil
-	}
+// isKilled reports false for a hidden caller, whose call therefore runs to its end.
+func isKilled(caller threadinfo.Status) bool {
+	pending, _ := caller.GetPendingSignals()
+	return pending&killSignals != 0
 }
 
 // getFinalStatus keeps an abandoned call from claiming that it had no effect, and a failed LOOKUP from detaching mounts.

@@ -32,7 +32,6 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
-	sequence := handler.names.GetSequence()
 	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
 	// The reply sets the size that open files read and seek with, and the owner that some calls check.
 	if err == nil && (entry.ValidUntil.IsZero() && handler.cache.pages.isOpen(entry.Inode) || entry.IsOutdated && mayCheckCachedOwner(header)) {
@@ -52,12 +51,8 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	if err != nil {
 		return getStatus(err)
 	}
-	identity, err := handler.chooseIdentity(key, &entry, header.Pid, sequence)
-	if errors.Is(err, errNameChanged) {
-		handler.isRepeatingLookup = true
-		defer func() { handler.isRepeatingLookup = false }()
-		return handler.Lookup(nil, header, name, out)
-	} else if err != nil {
+	identity, err := handler.chooseIdentity(key, &entry, header.Pid)
+	if err != nil {
 		return getStatus(err)
 	}
 	handler.fillEntry(identity, &entry, out)
@@ -95,7 +90,7 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 	handler.cache.names.beginMutation(&handler.reply, key)
 	defer handler.noteDirectoryLocks(key.Directory, key.Directory)()
 	if err := change(handler.getInode(header.NodeId)); err != nil {
-		return handler.getMutationStatus(header, err)
+		return getStatus(err)
 	}
 	handler.cache.names.forgetEntry(key)
 	handler.names.RemoveName(key)

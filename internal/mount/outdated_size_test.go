@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -25,21 +24,21 @@ func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		cluster.runInDirectory(t, "append_flags", testAppendFlags)
 		cluster.runInDirectory(t, "concurrent_append_flags", testConcurrentAppendFlags)
+		cluster.runInDirectory(t, "changes_at_outdated_size", testChangesAtOutdatedSize)
+		cluster.runInDirectory(t, "writes_at_outdated_size", testWritesAtOutdatedSize)
+		cluster.runInDirectory(t, "truncation_after_extension", testTruncationAfterExtension)
 		clusters := map[string]*testCluster{"visible_": cluster}
 		if os.Geteuid() == 0 {
-			clusters["hidden_"] = &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.europe}
+			clusters["hidden_"] = cluster.hideWesternCallers(t)
+			clusters["hidden_"].runInDirectory(t, "ambiguous_truncation", testAmbiguousTruncation)
 		}
 		for prefix, cluster := range clusters {
 			cluster.runInDirectory(t, prefix+"stores", testStoresAfterRemoteAppend)
 			cluster.runInDirectory(t, prefix+"seek_end", testSeekEndAfterRemoteResize)
 			cluster.runInDirectory(t, prefix+"append_flag_under_lock", testAppendFlagUnderLock)
-			cluster.runInDirectory(t, prefix+"changes_at_outdated_size", testChangesAtOutdatedSize)
 			cluster.runInDirectory(t, prefix+"unambiguous_writes", testUnambiguousWrites)
 			cluster.runInDirectory(t, prefix+"failed_async_write_after_truncation", testFailedAsynchronousWriteAfterTruncation)
-			cluster.runInDirectory(t, prefix+"failed_async_write", func(t *testing.T, cluster *testCluster) {
-				testFailedAsynchronousWrite(t, cluster, prefix == "visible_")
-			})
-			cluster.runInDirectory(t, prefix+"truncation_without_probe", testTruncationWithoutProbe)
+			cluster.runInDirectory(t, prefix+"failed_async_write", testFailedAsynchronousWrite)
 			cluster.runInDirectory(t, prefix+"failed_async_write_after_fallocate", testFailedAsynchronousWriteAfterFallocate)
 			cluster.runInDirectory(t, prefix+"read_into_mapping", testReadIntoMapping)
 			cluster.runInDirectory(t, prefix+"running_program", testTruncatingOpenOfRunningProgram)
@@ -74,20 +73,21 @@ const (
 )
 
 // runAsynchronousIO runs one Linux AIO operation, and returns its count or negative errno.
-func runAsynchronousIO(t *testing.T, opcode uint16, file *os.File, buffer []byte, offset int64) int64 {
+func runAsynchronousIO(t *testing.T, opcode uint16, file *os.File, buffer []byte, offset int64, flags int) int64 {
 	t.Helper()
 	var contextID uintptr
 	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&contextID)), 0)
 	require.Zero(t, errno)
 	defer func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, contextID, 0, 0) }()
 	request := &struct {
-		_            [2]uint64
+		_            [3]uint32
+		flags        uint32
 		opcode, _    uint16
 		descriptor   uint32
 		buffer       *byte
 		size, offset int64
 		_            [2]uint64
-	}{opcode: opcode, descriptor: uint32(file.Fd()), buffer: unsafe.SliceData(buffer), size: int64(len(buffer)), offset: offset}
+	}{flags: uint32(flags), opcode: opcode, descriptor: uint32(file.Fd()), buffer: unsafe.SliceData(buffer), size: int64(len(buffer)), offset: offset}
 	var pinner runtime.Pinner
 	pinner.Pin(request)
 	defer pinner.Unpin()
@@ -157,21 +157,45 @@ func testConcurrentAppendFlags(t *testing.T, cluster *testCluster) {
 	}
 }
 
-// Unlike os.File, writeWithFlags does not repeat a call after EINTR.
-func testUnambiguousWrites(t *testing.T, cluster *testCluster) {
+// An identified write means what it says, also at the kernel's size.
+func testWritesAtOutdatedSize(t *testing.T, cluster *testCluster) {
 	for index, flags := range []int{os.O_WRONLY, os.O_RDWR} {
 		prefix := "/" + strconv.Itoa(index)
 		rewriter := openFile(t, cluster.west+prefix+"rewritten", flags|os.O_CREATE|os.O_TRUNC)
 		writeFile(t, cluster.east+prefix+"rewritten", []byte("east"))
 		require.NoError(t, writeWithFlags(rewriter, "west", 0), "after O_TRUNC")
 
-		holder := openFile(t, cluster.west+prefix+"locked", flags|os.O_CREATE)
-		appendAndClose(t, cluster.east+prefix+"locked", []byte("east"))
-		require.NoError(t, errors.Join(unix.Flock(int(holder.Fd()), unix.LOCK_EX), writeWithFlags(holder, "west", 0)), "after a lock")
-
 		rangeWriter := openFile(t, cluster.west+prefix+"ranges", flags|os.O_CREATE)
 		require.NoError(t, writeAt(openFile(t, cluster.east+prefix+"ranges", os.O_WRONLY), []byte("east"), 4))
 		require.NoError(t, writeWithFlags(rangeWriter, "west", 0), "into a hole")
+	}
+	writeFile(t, cluster.east+"/failed", []byte("head "))
+	writer := openFile(t, cluster.west+"/failed", os.O_WRONLY|unix.O_DIRECT)
+	appendAndClose(t, cluster.east+"/failed", []byte("east"))
+	require.ErrorIs(t, writeAt(writer, []byte("x"), volume.MaxFileSize), unix.EFBIG)
+	require.NoError(t, errors.Join(writer.Truncate(5), writer.Close()), "ftruncate to the kernel's size after a failed write")
+	requireContent(t, cluster.europe+"/failed", []byte("head "))
+}
+
+// A hidden caller's ftruncate to the kernel's outdated size equals a rollback, so it fails until the kernel has the current size.
+func testAmbiguousTruncation(t *testing.T, cluster *testCluster) {
+	writer := openFile(t, cluster.west+"/file", os.O_WRONLY|os.O_CREATE)
+	require.NoError(t, unix.Fallocate(int(writer.Fd()), 0, 0, 4))
+	appendAndClose(t, cluster.east+"/file", []byte("east"))
+	require.ErrorIs(t, unix.Ftruncate(int(writer.Fd()), 4), unix.ESTALE)
+	requireContent(t, cluster.europe+"/file", []byte("\x00\x00\x00\x00east"))
+	require.NoError(t, unix.Fstat(int(writer.Fd()), new(unix.Stat_t)))
+	require.NoError(t, errors.Join(unix.Ftruncate(int(writer.Fd()), 4), writer.Close()))
+	requireContent(t, cluster.europe+"/file", make([]byte, 4))
+}
+
+// Unlike os.File, writeWithFlags does not repeat a call after EINTR.
+func testUnambiguousWrites(t *testing.T, cluster *testCluster) {
+	for index, flags := range []int{os.O_WRONLY, os.O_RDWR} {
+		prefix := "/" + strconv.Itoa(index)
+		holder := openFile(t, cluster.west+prefix+"locked", flags|os.O_CREATE)
+		appendAndClose(t, cluster.east+prefix+"locked", []byte("east"))
+		require.NoError(t, errors.Join(unix.Flock(int(holder.Fd()), unix.LOCK_EX), writeWithFlags(holder, "west", 0)), "after a lock")
 
 		writeFile(t, cluster.west+prefix+"reopened", nil)
 		appendAndClose(t, cluster.east+prefix+"reopened", []byte("east"))
@@ -198,50 +222,40 @@ func testFailedAsynchronousWriteAfterTruncation(t *testing.T, cluster *testClust
 	writeFile(t, cluster.east+"/log", []byte("head "))
 	require.EqualValues(t, 5, getStatus(t, writer.Name()).Size)
 	appendAndClose(t, cluster.east+"/log", []byte("one"))
-	require.Equal(t, -int64(unix.EFAULT), runAsynchronousIO(t, asynchronousWrite, writer, mapFile(t, openFile(t, "/dev/zero", os.O_RDONLY), testPageSize, unix.PROT_NONE), 0))
+	require.Equal(t, -int64(unix.EFAULT), runAsynchronousIO(t, asynchronousWrite, writer, mapFile(t, openFile(t, "/dev/zero", os.O_RDONLY), testPageSize, unix.PROT_NONE), 0, 0))
 	require.NoError(t, writer.Close())
 	requireContent(t, cluster.europe+"/log", []byte("head one"))
 }
 
-// probeExpiryTime exceeds the times for which the daemon remembers a probe of security.capability, and tolerates its absence.
-const probeExpiryTime = 1500 * time.Millisecond
-
-// Both extensions set S_NOSEC, the write only on a kernel that sends it through the page cache.
-func testTruncationWithoutProbe(t *testing.T, cluster *testCluster) {
-	for name, extendFile := range map[string]func(*os.File) error{
+func testTruncationAfterExtension(t *testing.T, cluster *testCluster) {
+	for path, extendFile := range map[string]func(*os.File) error{
 		"/allocated": func(file *os.File) error { return unix.Fallocate(int(file.Fd()), 0, 0, 10) },
 		"/written":   func(file *os.File) error { return writeAt(file, make([]byte, 10), 0) },
 	} {
-		for _, delay := range []time.Duration{0, probeExpiryTime} {
-			path := name + delay.String()
-			writeFile(t, cluster.east+path, nil)
-			writer := openFile(t, cluster.west+path, map[string]int{"/allocated": os.O_WRONLY, "/written": os.O_RDWR}[name])
-			require.NoError(t, extendFile(writer))
-			time.Sleep(delay)
-			appendAndClose(t, cluster.east+path, []byte("east"))
-			require.NoError(t, errors.Join(unix.Ftruncate(int(writer.Fd()), 10), writer.Close()), path)
-			requireContent(t, cluster.europe+path, make([]byte, 10))
-		}
+		writeFile(t, cluster.east+path, nil)
+		writer := openFile(t, cluster.west+path, map[string]int{"/allocated": os.O_WRONLY, "/written": os.O_RDWR}[path])
+		require.NoError(t, extendFile(writer))
+		appendAndClose(t, cluster.east+path, []byte("east"))
+		require.NoError(t, errors.Join(unix.Ftruncate(int(writer.Fd()), 10), writer.Close()), path)
+		requireContent(t, cluster.europe+path, make([]byte, 10))
 	}
 }
 
 func testFailedAsynchronousWriteAfterFallocate(t *testing.T, cluster *testCluster) {
 	for _, failure := range []struct {
 		errno  unix.Errno
-		delay  time.Duration
 		buffer []byte
 		offset int64
 	}{
-		{unix.EFBIG, 0, []byte("x"), volume.MaxFileSize},
-		{unix.EFAULT, probeExpiryTime, mapFile(t, openFile(t, "/dev/zero", os.O_RDONLY), testPageSize, unix.PROT_NONE), 0},
+		{unix.EFBIG, []byte("x"), volume.MaxFileSize},
+		{unix.EFAULT, mapFile(t, openFile(t, "/dev/zero", os.O_RDONLY), testPageSize, unix.PROT_NONE), 0},
 	} {
 		path := "/" + unix.ErrnoName(failure.errno)
 		writeFile(t, cluster.east+path, []byte("head"))
 		writer := openFile(t, cluster.west+path, os.O_WRONLY|unix.O_DIRECT)
 		require.NoError(t, unix.Fallocate(int(writer.Fd()), 0, 0, 5))
-		time.Sleep(failure.delay)
 		appendAndClose(t, cluster.east+path, []byte("east"))
-		require.Equal(t, -int64(failure.errno), runAsynchronousIO(t, asynchronousWrite, writer, failure.buffer, failure.offset))
+		require.Equal(t, -int64(failure.errno), runAsynchronousIO(t, asynchronousWrite, writer, failure.buffer, failure.offset, 0))
 		require.NoError(t, writer.Close())
 		requireContent(t, cluster.europe+path, []byte("head\x00east"))
 	}
@@ -296,25 +310,24 @@ func testSeekEndAfterRemoteResize(t *testing.T, cluster *testCluster) {
 	}
 }
 
-func testFailedAsynchronousWrite(t *testing.T, cluster *testCluster, readsCapabilities bool) {
+func testFailedAsynchronousWrite(t *testing.T, cluster *testCluster) {
 	unreadable, err := unix.Mmap(-1, 0, testPageSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, unix.Munmap(unreadable)) }()
 	writeFile(t, cluster.east+"/log", []byte("head "))
 	writer := openFile(t, cluster.west+"/log", os.O_WRONLY|unix.O_DIRECT)
 	appendAndClose(t, cluster.east+"/log", []byte("one "))
-	if readsCapabilities {
-		_, err = unix.Fgetxattr(int(writer.Fd()), "security.capability", nil)
-		require.ErrorIs(t, err, unix.ENODATA)
-	}
-	require.Equal(t, -int64(unix.EFAULT), runAsynchronousIO(t, asynchronousWrite, writer, unreadable, 0))
+	_, err = unix.Fgetxattr(int(writer.Fd()), "security.capability", nil)
+	require.ErrorIs(t, err, unix.ENODATA)
+	require.Equal(t, -int64(unix.EFAULT), runAsynchronousIO(t, asynchronousWrite, writer, unreadable, 0, 0))
 	appendAndClose(t, cluster.east+"/log", []byte("two"))
-	require.Equal(t, -int64(unix.EFBIG), runAsynchronousIO(t, asynchronousWrite, writer, []byte("x"), volume.MaxFileSize))
+	require.Equal(t, -int64(unix.EFBIG), runAsynchronousIO(t, asynchronousWrite, writer, []byte("x"), volume.MaxFileSize, 0))
 	require.NoError(t, writer.Sync())
 	requireContent(t, cluster.europe+"/log", []byte("head one two"))
 
 	require.ErrorIs(t, writeAt(writer, []byte("x"), volume.MaxFileSize), unix.EFBIG)
-	require.NoError(t, errors.Join(writer.Truncate(5), writer.Close()), "ftruncate to the kernel's size after a failed write")
+	getStatus(t, writer.Name())
+	require.NoError(t, errors.Join(writer.Truncate(5), writer.Close()), "ftruncate after a failed write")
 	requireContent(t, cluster.europe+"/log", []byte("head "))
 }
 

@@ -1,9 +1,7 @@
 package mount
 
 import (
-	"context"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -55,20 +53,4 @@ func (cache *attributeCache) replaceOwner(inode client.Inode, uid, gid uint32) {
 		_ = cache.kernel.ReloadPermissions(supervisor.Target{NodeID: cache.getNodeID(inode)}) // After an error, the next GETATTR reloads it.
 	}()
 	wait.UntilClosed(reloaded, reloadTimeout)
-}
-
-// getChangeContext is withCaller for a SETATTR.
-func (handler *handler) getChangeContext(input *fuse.SetAttrIn, identity client.Inode) context.Context {
-	header := input.InHeader
-	if uid, hasUID := input.GetUID(); hasUID && uid != 0 && header.Uid == 0 && threadinfo.ReadStatus(header.Pid) == "" {
-		// Only CAP_CHOWN lets a caller give an inode to another user. Other callers may have it only in a user namespace.
-		return client.WithCaller(handler.ctx, client.Caller{UID: header.Uid, Groups: []uint32{header.Gid}, ApprovedInodes: []client.Inode{handler.aliases.GetInode(identity)}})
-	}
-	// setattr_prepare removes the set-group-ID bit from the request of a caller outside the inode's group.
-	if mode, hasMode := input.GetMode(); hasMode && mode&syscall.S_ISGID != 0 && threadinfo.ReadStatus(header.Pid) == "" {
-		if checked := handler.cache.attributes.getCheckedPermissions(identity); checked != (permissions{}) {
-			header.Gid = checked.gid
-		}
-	}
-	return handler.withCaller(&header)
 }

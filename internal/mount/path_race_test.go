@@ -73,9 +73,12 @@ func testOpposingMoves(t *testing.T, cluster *testCluster) {
 }
 
 // testReusedNames creates, renames, reads and removes the same few names.
-func testReusedNames(t *testing.T, cluster *testCluster) {
+func testReusedNames(t *testing.T, cluster *testCluster) { raceReusedNames(t, cluster, unix.ENOENT) }
+
+// raceReusedNames is testReusedNames for calls that may fail with expected.
+func raceReusedNames(t *testing.T, cluster *testCluster, expected ...error) {
 	require.NoError(t, errors.Join(os.Mkdir(cluster.east+"/10", 0o755), os.Mkdir(cluster.east+"/11", 0o755)))
-	raceCalls(t, cluster, 150, []error{unix.ENOENT}, func(root string, random *rand.Rand) error {
+	raceCalls(t, cluster, 150, expected, func(root string, random *rand.Rand) error {
 		choosePath := func() string { return fmt.Sprint(root, "/1", random.IntN(2), "/name") }
 		switch random.IntN(6) {
 		case 0, 1:
@@ -87,7 +90,8 @@ func testReusedNames(t *testing.T, cluster *testCluster) {
 		case 4:
 			return unix.Unlink(choosePath())
 		}
-		_, err := os.ReadFile(choosePath())
+		content, err := os.ReadFile(choosePath())
+		assert.Contains(t, []string{"", "data"}, string(content))
 		return err
 	})
 }

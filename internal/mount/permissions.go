@@ -194,8 +194,8 @@ func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error 
 	if !isPending {
 		return nil
 	}
-	caller, class := handler.readCaller(&input.InHeader, nil)
-	if class != callerRestricted || len(caller.ApprovedInodes) > 0 {
+	caller, isRestricted := handler.readCaller(&input.InHeader)
+	if !isRestricted || len(caller.ApprovedInodes) > 0 {
 		return nil
 	}
 	access := posix.GetOpenAccess(int(input.Flags))

@@ -39,7 +39,7 @@ func newGroupsCache() *lru.Cache[fuse.Caller, threadGroups] {
 func (handler *handler) readRetainingGroups() *client.GroupSet {
 	header := handler.prefix.Header
 	status := threadinfo.ReadStatus(header.Pid)
-	if hasCallerCapability(&header, status, unix.CAP_FSETID) {
+	if status.HasCapability(header.Pid, unix.CAP_FSETID) {
 		return nil
 	}
 	if header.Gid == threadinfo.UnknownID {
@@ -50,15 +50,8 @@ func (handler *handler) readRetainingGroups() *client.GroupSet {
 
 // keepsPrivileges reports whether the caller has CAP_FSETID, for requests in which the kernel does not say.
 func (handler *handler) keepsPrivileges() bool {
-	return hasCallerCapability(&handler.prefix.Header, threadinfo.ReadStatus(handler.prefix.Header.Pid), unix.CAP_FSETID)
-}
-
-// hasCallerCapability takes a caller that /proc hides for capable if it is user 0. No later check could correct a denial.
-func hasCallerCapability(header *fuse.InHeader, status threadinfo.Status, capability uint) bool {
-	if status == "" {
-		return header.Uid == 0
-	}
-	return status.HasCapability(header.Pid, capability)
+	threadID := handler.prefix.Header.Pid
+	return threadinfo.ReadStatus(threadID).HasCapability(threadID, unix.CAP_FSETID)
 }
 
 func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSet {
@@ -92,9 +85,9 @@ func (handler *handler) addClearing(inode client.Inode, change *client.Attribute
 		change.RetainingGroups = handler.getRetainingGroups(groupsLifetime)
 		return posix.ClearPrivileges(mode) != mode
 	}
-	change.RetainingGroups = handler.getRetainingGroups(0)
+	// The kernel's copy of the group can be older than another mount's chgrp.
+	change.RetainingGroups = handler.addMappedGroup(handler.getRetainingGroups(0), handler.aliases.GetInode(inode))
 	if latest, _ := handler.cache.attributes.getPermissions(inode); change.RetainingGroups.Excludes(latest.gid) {
-		change.RetainingGroups = handler.addMappedGroup(change.RetainingGroups, handler.aliases.GetInode(inode))
 		// The bit may be in a buffered mode, which RetainingGroups does not affect. After an error the commit decides alone.
 		current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.GetInode(inode))
 		change.ClearsSetGroupID = err == nil && change.RetainingGroups.Excludes(current.GID)

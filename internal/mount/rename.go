@@ -61,7 +61,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	}
 	if err != nil {
 		recordRefusal(err)
-		return handler.getMutationStatus(&input.InHeader, err)
+		return getStatus(err)
 	}
 	moveSource(target)
 	if flags == client.RenameExchange {

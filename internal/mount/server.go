@@ -244,13 +244,13 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 
 	for isAnswered := false; !isAnswered; {
 		replySize := worker.serveSupervisorRequest(header, size)
+		if replySize == 0 {
+			replySize = worker.refuseHiddenCaller(header, size)
+		}
 		switch {
 		case replySize > 0:
 		case operation.NeedsSession() && !worker.waitUntilAttached(call.ctx):
 			worker.unlockWithoutSession(header)
-			if header.Opcode == fusedev.OpcodeWrite {
-				worker.cache.sizes.noteFailedWrite(worker.cache.getIdentity(header.NodeId))
-			}
 			replySize = worker.encodeStatus(header.Unique, fuse.EIO)
 		default:
 			replySize = worker.dispatchRequest(header, size)

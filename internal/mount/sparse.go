@@ -5,13 +5,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // Fallocate takes the modes that Linux passes on.
 func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
 	const erasingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
-	handler.cache.sizes.noteProbeSuspension(handler.cache.getIdentity(input.NodeId), input.Pid, threadinfo.ReadSystemCall(input.Pid))
 	if input.Mode&^(erasingModes|unix.FALLOC_FL_KEEP_SIZE) != 0 {
 		return fuse.ENOTSUP
 	}

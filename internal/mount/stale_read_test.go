@@ -19,8 +19,8 @@ func TestOlderDescriptorsMissNoSave(t *testing.T) {
 			"asynchronous_read": func(t *testing.T, file *os.File, mapping []byte) ([]byte, error) {
 				// This read starts at the end of the previous content, or beyond it.
 				content, last := make([]byte, len(mapping)), int64(len(mapping)-1)
-				require.Equal(t, int64(1), runAsynchronousIO(t, asynchronousRead, file, content[last:], last))
-				require.Equal(t, last, runAsynchronousIO(t, asynchronousRead, file, content[:last], 0))
+				require.Equal(t, int64(1), runAsynchronousIO(t, asynchronousRead, file, content[last:], last, 0))
+				require.Equal(t, last, runAsynchronousIO(t, asynchronousRead, file, content[:last], 0, 0))
 				return content, nil
 			},
 		} {

@@ -26,7 +26,7 @@ const (
 func (worker *worker) serveSupervisorRequest(header *fuse.InHeader, size int) int {
 	var name string
 	if header.Opcode == fusedev.OpcodeLookup && (header.NodeId == fuse.FUSE_ROOT_ID || header.NodeId == nodeDirectoryID) {
-		name = string(worker.input[unsafe.Sizeof(*header) : size-1])
+		name = worker.getLookupName(size)
 	}
 	directory := fuse.Attr{Ino: nodeDirectoryID, Mode: syscall.S_IFDIR | 0o500, Nlink: 1, Owner: fuse.Owner{Uid: worker.cache.ownUID}}
 	switch {
@@ -58,6 +58,11 @@ func (worker *worker) serveSupervisorRequest(header *fuse.InHeader, size int) in
 		return encodeReply(worker, header, entry)
 	}
 	return worker.encodeStatus(header.Unique, fuse.ENOTSUP)
+}
+
+// getLookupName returns the name in the LOOKUP of size bytes in worker.input.
+func (worker *worker) getLookupName(size int) string {
+	return string(worker.input[unsafe.Sizeof(fuse.InHeader{}) : size-1])
 }
 
 // encodeReply returns the size of a successful reply in worker.output.

@@ -65,9 +65,6 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 	if err == nil {
 		return uint32(len(data)), fuse.OK
 	}
-	if !isWriteBack && file != nil {
-		handler.cache.sizes.noteFailedWrite(file.inode)
-	}
 	if isWriteBack && file != nil {
 		// The stores have succeeded already, and the kernel does not write their pages again.
 		handler.markLostWrites(file)
@@ -87,10 +84,8 @@ func readWriteCall(threadID uint32) threadinfo.SystemCall {
 
 // isAppendRequest applies RWF_APPEND and RWF_NOAPPEND, which fuse_write_flags omits, if /proc shows them in the caller's pwritev2.
 func isAppendRequest(input *fuse.WriteIn, call threadinfo.SystemCall) bool {
-	if call.IsKnown && call.Number == unix.SYS_PWRITEV2 {
-		if flags := call.Arguments[5]; flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 {
-			return flags&unix.RWF_APPEND != 0
-		}
+	if flags, _ := call.GetWriteFlags(); flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 {
+		return flags&unix.RWF_APPEND != 0
 	}
 	return input.Flags&syscall.O_APPEND != 0
 }
@@ -102,6 +97,10 @@ type writeRequest struct {
 	data               []byte
 	isDirect, isAppend bool
 	call               threadinfo.SystemCall
+	// mayBePart is set if the call may be an unidentified append, which further requests can continue.
+	mayBePart bool
+	// hold is nil, or the lease under which the file is known to end at offset; see [handler.admitWrite].
+	hold *client.LeaseHold
 }
 
 func (request *writeRequest) getBytes() byteRange {
@@ -111,18 +110,21 @@ func (request *writeRequest) getBytes() byteRange {
 // writeData returns when no cached page lacks the data.
 func (handler *handler) writeData(file *openFile, handle *client.Handle, request writeRequest) error {
 	cache := handler.cache
+	cache.sizes.noteLockHolder(file.inode)
+	if err := handler.admitWrite(file, &request); err != nil {
+		return err
+	}
 	cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
 	cache.pages.beginWrite(file, !request.isDirect)
-	cache.sizes.noteLockHolder(file.inode)
-	if !request.isDirect {
-		cache.sizes.noteProbeSuspension(file.inode, handler.reply.threadID, request.call)
-	}
 	var outdated byteRange
 	finishAppend, err := handler.excludeOtherAppends(file, handle, &request)
 	if err == nil {
 		outdated, err = handler.bufferWrite(file, handle, &request)
 	}
 	finishAppend(err)
+	if request.hold != nil {
+		request.hold.Release()
+	}
 	// A fill may have overlapped the write.
 	cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
 	if !outdated.isEmpty() {
@@ -152,6 +154,9 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 			return handle.Append(handler.ctx, request.data)
 		}
 		file.raiseChangeEnd(request.getBytes().end)
+		if request.hold != nil {
+			return handle.WriteHeld(handler.ctx, request.hold, request.data, int64(request.offset))
+		}
 		return handle.WriteAt(handler.ctx, request.data, int64(request.offset))
 	}); err != nil {
 		return byteRange{}, err
@@ -239,9 +244,8 @@ func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSucces
 	if isSuccessful && !request.isAppend {
 		pages.knownSize = max(pages.knownSize, request.getBytes().end)
 	}
-	if rollback := &file.node.size.rollback; isSuccessful {
-		rollback.lowestSize = max(rollback.lowestSize, pages.knownSize, request.getBytes().end)
-		rollback.raiseTime = time.Now()
+	if isSuccessful {
+		file.node.size.rollback.noteWrite(request.getBytes().end, pages.knownSize, request.mayBePart, time.Now())
 	}
 }
 

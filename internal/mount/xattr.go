@@ -12,7 +12,6 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/mountapi"
-	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/posix"
 )
@@ -34,9 +33,6 @@ func (handler *handler) encodeAncestors(directory client.Inode) ([]byte, error) 
 
 func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
 	inode := handler.getInode(header.NodeId)
-	if name == posix.CapabilityXattr && len(buffer) == 0 {
-		defer handler.cache.sizes.noteCapabilityProbe(handler.cache.getIdentity(header.NodeId), header.Pid)
-	}
 	var value []byte
 	var err error
 	switch {
@@ -81,7 +77,7 @@ func (handler *handler) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buff
 }
 
 func mayListTrustedXattrs(header *fuse.InHeader) bool {
-	return hasCallerCapability(header, threadinfo.ReadStatus(header.Pid), unix.CAP_SYS_ADMIN)
+	return threadinfo.ReadStatus(header.Pid).HasCapability(header.Pid, unix.CAP_SYS_ADMIN)
 }
 
 // copyXattrValue returns the size of value even if buffer is too small, which go-fuse turns into the answer to a size query.
@@ -100,14 +96,14 @@ func (handler *handler) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name
 	if input.Flags&unix.XATTR_REPLACE != 0 {
 		flags |= client.XattrReplace
 	}
-	return handler.changeXattr(&input.InHeader, name, func() error {
+	return handler.changeXattr(name, func() error {
 		// The request buffer is reused while an abandoned operation continues.
 		return handler.inodes.SetXattr(handler.withCaller(&input.InHeader), handler.getInode(input.NodeId), name, bytes.Clone(value), flags)
 	})
 }
 
 func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return handler.changeXattr(header, name, func() error {
+	return handler.changeXattr(name, func() error {
 		err := handler.inodes.RemoveXattr(handler.withCaller(header), handler.getInode(header.NodeId), name)
 		// The kernel removes capabilities for a write or a truncation, and would fail that if a commit had removed them first.
 		if name == posix.CapabilityXattr && errors.Is(err, unix.ENODATA) && !threadinfo.ReadSystemCall(header.Pid).IsXattrRemoval() {
@@ -117,14 +113,14 @@ func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, na
 	})
 }
 
-func (handler *handler) changeXattr(header *fuse.InHeader, name string, change func() error) fuse.Status {
-	if strings.HasPrefix(name, systemPrefix) || name == supervisor.ReservedXattr {
+func (handler *handler) changeXattr(name string, change func() error) fuse.Status {
+	if strings.HasPrefix(name, systemPrefix) {
 		return fuse.ENOTSUP
 	}
 	if err := handler.checkWritable(); err != nil {
 		return getStatus(err)
 	}
-	return handler.getChangeStatus(header, change())
+	return getStatus(change())
 }
 
 // clearCapabilities precedes the first write of file. For direct writes the kernel leaves that to the daemon.

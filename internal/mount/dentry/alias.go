@@ -25,9 +25,7 @@ type Alias struct {
 	// IsSingleUse is set if only one lookup returns the alias. Otherwise all lookups of name do.
 	IsSingleUse bool
 	FileType    uint32
-	// BarrierSequence is that of the lookup of an invisible caller, until a request shows that it was no rename.
-	BarrierSequence uint64
-	// LookupTime is a time during that lookup. The kernel keeps a new node only from a lookup that holds the directory's lock.
+	// LookupTime is the start of the lookup if its call is unknown, until a request shows that it was no rename.
 	LookupTime time.Time
 }
 
@@ -141,12 +139,12 @@ func (table *AliasTable) GetName(identity client.Inode) client.Name {
 	return client.Name{}
 }
 
-// TakeBarrier returns an alias, and clears its BarrierSequence.
-func (table *AliasTable) TakeBarrier(identity client.Inode) (taken Alias) {
+// TakeLookupTime returns an alias, and clears its LookupTime.
+func (table *AliasTable) TakeLookupTime(identity client.Inode) (taken Alias) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	if known := table.aliases[identity]; known != nil {
-		taken, known.BarrierSequence = *known, 0
+		taken, known.LookupTime = *known, time.Time{}
 	}
 	return taken
 }
@@ -186,7 +184,7 @@ func (table *AliasTable) MoveAlias(identity client.Inode, name client.Name) {
 	defer table.mu.Unlock()
 	if alias := table.aliases[identity]; alias != nil {
 		table.unlistAliasLocked(identity)
-		alias.Name, alias.BarrierSequence, table.byName[name] = name, 0, identity
+		alias.Name, alias.LookupTime, table.byName[name] = name, time.Time{}, identity
 	}
 }
 

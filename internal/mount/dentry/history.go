@@ -11,7 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// An evicted name becomes unknown, which is a conflict for every target without a later barrier.
+// An evicted name becomes unknown, which is a conflict for every target but the settled name.
 const (
 	maxHistoryNodeCount = 1 << 17
 	maxHistoryNameCount = 8
@@ -20,8 +20,8 @@ const (
 // servedName is a name that the kernel may have resolved to a node.
 type servedName struct {
 	name client.Name
-	// replySequence orders the last reply from which a rename can have the name as its source, or is 0.
-	replySequence uint64
+	// replyTime is that of the last reply from which a rename can have the name as its source, or zero.
+	replyTime time.Time
 	// changeTime is the highest ctime in those replies, in nanoseconds.
 	changeTime int64
 	// expiry is when the last timeout of the name has surely ended.
@@ -30,11 +30,11 @@ type servedName struct {
 
 type nodeNames struct {
 	names []servedName // The latest is last.
-	// unknownSequence is an upper bound of the replySequence of names that are not listed, or 0.
-	unknownSequence uint64
+	// hasUnknownSource is set if a rename can have a name that is not listed as its source.
+	hasUnknownSource bool
 	// isComplete is set if the kernel has no entry of the node under a name that is not listed.
 	isComplete bool
-	slot       *supervisor.NameSlot
+	slot       *supervisor.NodeSlot
 	// mutationTime is when a request last began that held the lock of this directory.
 	mutationTime time.Time
 }
@@ -44,26 +44,27 @@ func (node *nodeNames) findName(name client.Name) int {
 }
 
 // History records the names under which a rename may hold each node as its source. Time alone removes none.
-// A name is removed by FORGET or by a local mutation. A barrier rules it out for one target, and
-// so does a mutation in its own or the target's directory after its timeout, because a rename holds both locks throughout.
+// A name is removed by FORGET or by a local mutation. A mutation in its own or the target's
+// directory after its timeout rules it out, because a rename holds both locks throughout.
 //
-// A conflict can cost the target its entry, and so the mounts on it. Barriers therefore last as long as their node.
+// The latest name of a node is settled if it has no such conflict. That is kept as long as the
+// node, so that the loss of a record or a restart of the daemon gives an unchanged name no conflict.
 type History struct {
 	isInKernel func(client.Inode) bool
 	// gracePeriod bounds the time by which an entry timeout in the kernel can outlast the daemon's record of it.
 	gracePeriod time.Duration
 
-	mu       sync.Mutex
-	sequence uint64
-	slots    nameSlotTable
-	byInode  *simplelru.LRU[client.Inode, *nodeNames]
-	byName   map[client.Name]client.Inode
+	mu      sync.Mutex
+	slots   nodeSlotTable
+	byInode *simplelru.LRU[client.Inode, *nodeNames]
+	byName  map[client.Name]client.Inode
+	// hasEvictedNames is set once a limit has removed a name.
+	hasEvictedNames bool
 }
 
-// NewHistory adopts the name slots of previous daemons.
+// NewHistory adopts the node slots of previous daemons.
 func NewHistory(shared *supervisor.HandleTable, gracePeriod time.Duration, isInKernel func(client.Inode) bool) *History {
-	slots, lastSequence := adoptNameSlots(shared)
-	history := &History{slots: slots, isInKernel: isInKernel, gracePeriod: gracePeriod, sequence: max(lastSequence, 1)}
+	history := &History{slots: adoptNodeSlots(shared), isInKernel: isInKernel, gracePeriod: gracePeriod}
 	history.byName = make(map[client.Name]client.Inode)
 	history.byInode, _ = simplelru.NewLRU(maxHistoryNodeCount, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
 		for _, served := range node.names {
@@ -93,15 +94,15 @@ func (history *History) getNodeLocked(inode client.Inode) *nodeNames {
 	if isKnown {
 		return node
 	}
-	slot := history.slots.findSlot(inode, 0)
-	isNew := slot == nil
-	if isNew {
-		if slot = history.slots.addSlot(inode, 0); history.slots.isIncomplete && history.isInKernel(inode) {
-			slot.Sequence.Store(1)
-		}
+	slot := history.slots.byInode[inode]
+	isHeld := slot != nil || history.slots.isIncomplete && history.isInKernel(inode)
+	if slot == nil {
+		slot = history.slots.addSlot(inode)
 	}
-	node = &nodeNames{slot: slot, unknownSequence: slot.Sequence.Load(), isComplete: isNew && slot.Sequence.Load() == 0}
-	history.byInode.Add(inode, node)
+	node = &nodeNames{slot: slot, hasUnknownSource: isHeld, isComplete: !isHeld}
+	if history.byInode.Add(inode, node) {
+		history.hasEvictedNames = true
+	}
 	return node
 }
 
@@ -112,7 +113,8 @@ func (history *History) listNameLocked(name client.Name, inode client.Inode, nod
 		served = node.names[index]
 		node.names = slices.Delete(node.names, index, index+1)
 	} else if len(node.names) == maxHistoryNameCount {
-		node.unknownSequence, node.isComplete = max(node.unknownSequence, node.names[0].replySequence), false
+		node.hasUnknownSource = node.hasUnknownSource || !node.names[0].replyTime.IsZero()
+		node.isComplete, history.hasEvictedNames = false, true
 		history.unlistNameLocked(node.names[0].name, inode)
 		node.names = slices.Delete(node.names, 0, 1)
 	}
@@ -121,39 +123,23 @@ func (history *History) listNameLocked(name client.Name, inode client.Inode, nod
 }
 
 // AddName records that the reply to a lookup or a listing resolves name to entry, with an entry timeout.
-// It returns the sequence of the reply, and the names that had no conflict before it and may be other links.
-func (history *History) AddName(name client.Name, entry *client.Entry, timeout time.Duration) (sequence uint64, possibleLinks []client.Name) {
+func (history *History) AddName(name client.Name, entry *client.Entry, timeout time.Duration) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	inode, stamp := entry.Inode, GetLinkStamp(entry)
-	node := history.getNodeLocked(inode)
-	sources, hasUnknown := history.getSourcesLocked(name, entry, node)
-	if sequence = node.slot.Sequence.Load(); node.slot.LinkStamp.Load() == 0 {
-		for _, other := range node.names {
-			if stamp != 0 && other.name != name && history.byName[other.name] == inode && history.slots.getBarrier(other.name, inode) >= max(sequence, 1) {
-				possibleLinks = append(possibleLinks, other.name)
-			}
-		}
-		history.sequence++
-		sequence = history.sequence
+	node, settledHash := history.getNodeLocked(entry.Inode), hashName(name)
+	if sources, hasUnknown := history.getSourcesLocked(name, entry, node); len(sources) > 0 || hasUnknown {
+		settledHash = 0
 	}
-	// The slots are valid after each store.
-	if len(sources) == 0 && !hasUnknown {
-		history.slots.raiseBarrier(name, inode, sequence)
-	}
-	node.slot.Sequence.Store(sequence)
-	node.slot.LinkStamp.Store(stamp)
-	history.slots.limitBarriers(inode, int(entry.LinkCount)+maxHistoryNameCount)
+	node.slot.SettledNameHash.Store(settledHash)
 
-	served, expiry := history.addReferenceLocked(name, inode, node), time.Now()
-	served.replySequence, served.changeTime = sequence, max(served.changeTime, entry.ChangeTime.UnixNano())
+	served, expiry := history.addReferenceLocked(name, entry.Inode, node), time.Now()
+	served.replyTime, served.changeTime = expiry, max(served.changeTime, entry.ChangeTime.UnixNano())
 	if timeout > 0 {
 		expiry = expiry.Add(timeout + history.gracePeriod)
 	}
 	if expiry.After(served.expiry) {
 		served.expiry = expiry
 	}
-	return sequence, possibleLinks
 }
 
 // AddCreatedName records that the reply to a mutation resolves name to inode. It has no timeout, so no rename takes its source from it.
@@ -179,13 +165,13 @@ func (history *History) AddMovedName(name client.Name, inode client.Inode) {
 	}
 }
 
-// ListNames returns names under which the kernel may have entries of inode. IsKnown is false if it has forgotten the node.
+// ListNames returns names under which the kernel may have entries of inode. isKnown is false if it has forgotten the node.
 func (history *History) ListNames(inode client.Inode) (names []client.Name, isComplete, isKnown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	node, hasRecord := history.byInode.Peek(inode)
 	if !hasRecord {
-		return nil, false, history.slots.isIncomplete || history.slots.findSlot(inode, 0) != nil
+		return nil, false, history.slots.isIncomplete || history.slots.byInode[inode] != nil
 	}
 	for _, served := range node.names {
 		names = append(names, served.name)
@@ -193,35 +179,32 @@ func (history *History) ListNames(inode client.Inode) (names []client.Name, isCo
 	return names, node.isComplete, true
 }
 
-// NoteMutation is called by a request that holds the lock of directory.
-func (history *History) NoteMutation(directory client.Inode) {
-	history.NoteLockHolder(directory, time.Now())
+// HasEvictedNames reports whether the kernel may have an entry from this daemon for a name that GetInode does not resolve.
+func (history *History) HasEvictedNames() bool {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	return history.hasEvictedNames
 }
 
-// NoteLockHolder records that at lockTime the lock of directory had a holder other than a rename between its lookups.
-func (history *History) NoteLockHolder(directory client.Inode, lockTime time.Time) {
+// NoteMutation is called by a request that holds the lock of directory.
+func (history *History) NoteMutation(directory client.Inode) {
 	if IsAlias(directory) {
 		return
 	}
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	if node := history.getNodeLocked(directory); lockTime.After(node.mutationTime) {
-		node.mutationTime = lockTime
-	}
+	history.getNodeLocked(directory).mutationTime = time.Now()
 }
 
-func (history *History) GetSequence() uint64 {
-	history.mu.Lock()
-	defer history.mu.Unlock()
-	return history.sequence
-}
-
-// AddBarrier records that name resolved to inode, and no rename to name was in progress, at some time after sequence.
+// SettleName records that name resolved to inode, and then no rename to name was in progress, at some time after startTime.
 // A later rename cannot take an outdated source from the kernel's cache, because the change has ended its timeout.
-func (history *History) AddBarrier(name client.Name, inode client.Inode, sequence uint64) {
+func (history *History) SettleName(name client.Name, inode client.Inode, startTime time.Time) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	history.slots.raiseBarrier(name, inode, sequence)
+	isLater := func(served servedName) bool { return served.name != name && !served.replyTime.Before(startTime) }
+	if node, isKnown := history.byInode.Peek(inode); isKnown && !slices.ContainsFunc(node.names, isLater) {
+		node.slot.SettledNameHash.Store(hashName(name))
+	}
 }
 
 // GetInode returns the inode that name was last resolved to, or 0.
@@ -259,12 +242,6 @@ func (history *History) RemoveName(name client.Name) {
 		return
 	}
 	node.names = slices.DeleteFunc(node.names, func(served servedName) bool { return served.name == name })
-	sequence := node.unknownSequence
-	for _, served := range node.names {
-		sequence = max(sequence, served.replySequence)
-	}
-	node.slot.LinkStamp.Store(0)
-	node.slot.Sequence.Store(sequence)
 }
 
 // GetSources returns the names under which a rename to target, which a lookup
@@ -276,12 +253,10 @@ func (history *History) GetSources(target client.Name, entry *client.Entry) (sou
 }
 
 func (history *History) getSourcesLocked(target client.Name, entry *client.Entry, node *nodeNames) (sources []client.Name, hasUnknown bool) {
-	stamp := GetLinkStamp(entry)
-	if stamp != node.slot.LinkStamp.Load() {
-		// A barrier of target also covers the later replies that share the node's sequence.
-		node.slot.LinkStamp.Store(0)
+	if node.slot.SettledNameHash.Load() == hashName(target) {
+		return nil, false
 	}
-	barrierSequence := history.slots.getBarrier(target, entry.Inode)
+	stamp := GetLinkStamp(entry)
 	wasLockedAfter := func(directory client.Inode, expiry time.Time) bool {
 		known, isKnown := history.byInode.Peek(directory)
 		return isKnown && expiry.Before(known.mutationTime)
@@ -291,23 +266,23 @@ func (history *History) getSourcesLocked(target client.Name, entry *client.Entry
 		// rename lock keeps the kernel from making source and target one entry of a directory.
 		isHarmless := stamp != 0 && served.changeTime == stamp || entry.IsDirectory() && served.name.Directory != target.Directory
 		isExcluded := wasLockedAfter(target.Directory, served.expiry) || wasLockedAfter(served.name.Directory, served.expiry)
-		if served.name != target && served.replySequence > barrierSequence && !isExcluded && !isHarmless {
+		if served.name != target && !served.replyTime.IsZero() && !isExcluded && !isHarmless {
 			sources = append(sources, served.name)
 		}
 	}
-	return sources, node.unknownSequence > barrierSequence
+	return sources, node.hasUnknownSource
 }
 
 func (history *History) ForgetNode(inode client.Inode, lookupCount uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	slot := history.slots.findSlot(inode, 0)
+	slot := history.slots.byInode[inode]
 	if slot == nil {
 		return
 	}
 	remainingCount := slot.LookupCount.Load() - min(lookupCount, slot.LookupCount.Load())
 	if slot.LookupCount.Store(remainingCount); remainingCount == 0 && (!history.slots.isIncomplete || !history.isInKernel(inode)) {
 		history.byInode.Remove(inode)
-		history.slots.removeNode(inode)
+		history.slots.freeSlot(slot)
 	}
 }

@@ -44,7 +44,7 @@ func TestNameHistory(t *testing.T) {
 	history.AddName(testName, entry, 0)
 	history.AddName(target, entry, 0)
 	assertSources([]client.Name{testName}, false)
-	history.AddBarrier(target, testInode, history.GetSequence())
+	history.SettleName(target, testInode, time.Now())
 	assertSources(nil, false)
 	history.AddName(testName, entry, 0)
 	assertSources([]client.Name{testName}, false)
@@ -70,7 +70,7 @@ func TestNameHistory(t *testing.T) {
 
 	history = NewHistory(history.slots.shared, testGracePeriod, isInKernel)
 	assertSources(nil, true)
-	history.AddBarrier(target, testInode, history.GetSequence())
+	history.SettleName(target, testInode, time.Now())
 	assertSources(nil, false)
 
 	// The only name of a node is no conflict for later daemons, and every other name is one.
@@ -89,60 +89,45 @@ func hasConflict(history *History, target client.Name, entry *client.Entry) bool
 	return len(sources) > 0 || hasUnknown
 }
 
-func TestBarriersLastAsLongAsTheirNode(t *testing.T) {
-	const linkCount = 3 * maxHistoryNameCount
-	getLink := func(index int) client.Name {
-		return client.Name{Directory: testName.Directory, Name: fmt.Sprint(index)}
-	}
-	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newLinkedEntry(linkCount, 1)
+func TestSettledNameLastsAsLongAsItsNode(t *testing.T) {
+	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newLinkedEntry(1, 1)
+	other := client.Name{Directory: testName.Directory, Name: "other"}
 	history.AddName(testName, entry, 0)
-	for index := range linkCount - 1 {
-		history.AddName(getLink(index), entry, 0)
-	}
-	changed := newLinkedEntry(linkCount, 2)
-	assertBarriers := func() {
-		t.Helper()
-		assert.False(t, hasConflict(history, testName, changed))
-		assert.False(t, hasConflict(history, getLink(0), changed))
-		assert.True(t, hasConflict(history, getLink(linkCount), changed))
-	}
-	assertBarriers()
+	require.False(t, history.HasEvictedNames())
 	for index := range client.Inode(maxHistoryNodeCount) {
-		history.AddCreatedName(getLink(-1), testInode+1+index)
+		history.AddCreatedName(other, testInode+1+index)
 	}
 	require.False(t, history.byInode.Contains(testInode))
-	assertBarriers()
-	history = NewHistory(history.slots.shared, testGracePeriod, nil)
-	assertBarriers()
+	assert.True(t, history.HasEvictedNames())
+	for range 2 {
+		assert.False(t, hasConflict(history, testName, entry))
+		assert.True(t, hasConflict(history, other, entry))
+		history = NewHistory(history.slots.shared, testGracePeriod, nil)
+	}
 
-	// testName may have been absent at this reply.
-	history.AddName(getLink(0), changed, 0)
+	history.AddName(other, entry, 0)
 	history = NewHistory(history.slots.shared, testGracePeriod, nil)
-	assert.True(t, hasConflict(history, testName, newLinkedEntry(linkCount, 3)))
+	assert.True(t, hasConflict(history, testName, entry))
 
-	history.ForgetNode(testInode, linkCount+1)
+	history.ForgetNode(testInode, 2)
 	assert.NotContains(t, NewHistory(history.slots.shared, testGracePeriod, nil).slots.byInode, testInode)
 }
 
-func TestBarrierCoversNoReplyWithOtherLinks(t *testing.T) {
-	history, target := NewHistory(newHistoryTable(t), testGracePeriod, nil), client.Name{Directory: testName.Directory, Name: "target"}
-	older, newer := newLinkedEntry(2, 1), newLinkedEntry(2, 2)
-	history.AddName(testName, older, 0)
-	require.True(t, hasConflict(history, target, newer))
-	history.AddBarrier(target, testInode, history.GetSequence())
-	history.AddName(testName, older, 0)
-	assert.True(t, hasConflict(history, target, newer))
+func TestLookupSettlesNothingAfterALaterSource(t *testing.T) {
+	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newLinkedEntry(1, 1)
+	target, startTime := client.Name{Directory: testName.Directory, Name: "target"}, time.Now()
+	history.AddName(testName, entry, 0)
+	history.SettleName(target, testInode, startTime)
+	assert.True(t, hasConflict(history, target, entry))
 }
 
-func TestHolderOfTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
-	history := NewHistory(newHistoryTable(t), testGracePeriod, func(client.Inode) bool { return true })
-	entry := &client.Entry{Attributes: client.Attributes{Inode: testInode, LinkCount: 1}}
+func TestMutationInTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
+	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newLinkedEntry(1, 1)
 	target := client.Name{Directory: testName.Directory + 100, Name: "target"}
+	history.NoteMutation(testName.Directory)
 	history.AddName(testName, entry, 0)
-	history.NoteLockHolder(testName.Directory, time.Now().Add(-time.Minute))
-	sources, _ := history.GetSources(target, entry)
-	assert.Equal(t, []client.Name{testName}, sources)
-	history.NoteLockHolder(testName.Directory, time.Now().Add(time.Millisecond))
-	sources, _ = history.GetSources(target, entry)
-	assert.Empty(t, sources)
+	assert.True(t, hasConflict(history, target, entry))
+	time.Sleep(time.Millisecond)
+	history.NoteMutation(testName.Directory)
+	assert.False(t, hasConflict(history, target, entry))
 }

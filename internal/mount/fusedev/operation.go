@@ -11,12 +11,15 @@ const (
 	OpcodeOpen        = 14
 	OpcodeRead        = 15
 	OpcodeWrite       = 16
+	OpcodeStatFS      = 17
 	OpcodeRelease     = 18
 	OpcodeFsync       = 20
 	OpcodeSetXattr    = 21
 	OpcodeGetXattr    = 22
 	OpcodeRemoveXattr = 24
+	OpcodeFlush       = 25
 	OpcodeInit        = 26
+	OpcodeFsyncDir    = 30
 	OpcodeCreate      = 35
 	OpcodeInterrupt   = 36
 	OpcodeReadDirPlus = 44
@@ -68,19 +71,19 @@ var Operations = [...]Operation{
 	OpcodeOpen:        {"open", ClassQuery},
 	OpcodeRead:        {"read", ClassQuery},
 	OpcodeWrite:       {"write", ClassMutation},
-	17:                {"statfs", ClassQuery},
+	OpcodeStatFS:      {"statfs", ClassQuery},
 	OpcodeRelease:     {"release", ClassRelease},
 	OpcodeFsync:       {"fsync", ClassMutation},
 	OpcodeSetXattr:    {"setxattr", ClassMutation},
 	OpcodeGetXattr:    {"getxattr", ClassQuery},
 	23:                {"listxattr", ClassQuery},
 	OpcodeRemoveXattr: {"removexattr", ClassMutation},
-	25:                {"flush", ClassMutation},
+	OpcodeFlush:       {"flush", ClassMutation},
 	OpcodeInit:        {"init", ClassLocal},
 	27:                {"opendir", ClassQuery},
 	28:                {"readdir", ClassQuery},
 	29:                {"releasedir", ClassLocal},
-	30:                {"fsyncdir", ClassMutation},
+	OpcodeFsyncDir:    {"fsyncdir", ClassMutation},
 	31:                {"getlk", ClassQuery},
 	32:                {"setlk", ClassMutation},
 	33:                {"setlkw", ClassLockWait},

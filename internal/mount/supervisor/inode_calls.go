@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
@@ -33,14 +32,6 @@ var nodeDirectoryName = NodeDirectoryPrefix + rand.Text()
 
 // ErrLargerSize reports that the kernel's size of an inode exceeds a limit.
 const ErrLargerSize = unix.EFBIG
-
-// ReservedXattr is the name in the security namespace that the daemon refuses to set.
-const ReservedXattr = "security.kivo"
-
-// Permissions is the part of an inode that the kernel's permission checks read.
-type Permissions struct {
-	Mode, UID, GID uint32
-}
 
 // Target names an inode of the kernel.
 type Target struct {
@@ -182,28 +173,6 @@ func reloadPermissions(descriptor int) error {
 	return unix.EAGAIN
 }
 
-func (mount *kernelMount) readPermissions(target Target, onBlocked func()) (stored Permissions, err error) {
-	readStatus := func(descriptor int) error {
-		status, err := getStatus(descriptor, unix.AT_STATX_DONT_SYNC)
-		stored = Permissions{uint32(status.Mode), status.Uid, status.Gid}
-		return err
-	}
-	if target.NodeID != fuse.FUSE_ROOT_ID {
-		err = mount.runOnInode(target, onBlocked, readStatus)
-		return stored, err
-	}
-	// The access check in openByHandle would refresh the root.
-	err = mount.runWithoutDevice(func() error {
-		root, err := mount.openRoot(unix.O_PATH)
-		if err != nil {
-			return err
-		}
-		defer unix.Close(root)
-		return readStatus(root)
-	})
-	return stored, err
-}
-
 func reloadAttributes(descriptor int) error {
 	_, err := getStatus(descriptor, unix.AT_STATX_FORCE_SYNC)
 	return err
@@ -220,14 +189,6 @@ func checkSize(descriptor int, limit uint64) error {
 // waitForInodeLock makes a call that takes the lock and then fails. No such call accepts an O_PATH descriptor.
 func waitForInodeLock(descriptor int) error {
 	if err := unix.Removexattr(fmt.Sprintf("/proc/thread-self/fd/%d", descriptor), unsupportedXattr); !errors.Is(err, unix.ENOTSUP) {
-		return err
-	}
-	return nil
-}
-
-// resumeProbes relies on __vfs_setxattr_noperm, which clears S_NOSEC for a name in the security namespace before the daemon refuses it.
-func resumeProbes(descriptor int) error {
-	if err := unix.Setxattr(fmt.Sprintf("/proc/thread-self/fd/%d", descriptor), ReservedXattr, nil, unix.XATTR_REPLACE); !errors.Is(err, unix.ENOTSUP) {
 		return err
 	}
 	return nil

@@ -24,7 +24,7 @@ type Link struct {
 
 	mu      sync.Mutex
 	lastID  uint64
-	results map[uint64]chan messageHeader
+	results map[uint64]chan syscall.Errno
 	// writeBackSockets holds the idle ones, by node ID.
 	writeBackSockets map[uint64]*net.UnixConn
 }
@@ -53,7 +53,7 @@ func Attach() (*Link, error) {
 		notifier: NewNotifier(device),
 		socket:   socket,
 		done:     make(chan struct{}),
-		results:  make(map[uint64]chan messageHeader),
+		results:  make(map[uint64]chan syscall.Errno),
 
 		writeBackSockets: make(map[uint64]*net.UnixConn),
 	}
@@ -153,17 +153,6 @@ func (link *Link) ProbeSharedLock(target Target) error {
 	return link.callOnInode(kindProbeSharedLock, target, 0)
 }
 
-// ResumeProbes clears S_NOSEC under the inode's lock, so that the next truncation reads security.capability. It needs CAP_SYS_ADMIN.
-func (link *Link) ResumeProbes(target Target) error {
-	return link.callOnInode(kindResumeProbes, target, 0)
-}
-
-// ReadPermissions returns what the kernel has stored for a node, without refreshing it.
-func (link *Link) ReadPermissions(nodeID uint64) (Permissions, error) {
-	result, err := link.fetchResult(messageHeader{Kind: kindReadPermissions, NodeID: nodeID}, "")
-	return result.Permissions, err
-}
-
 // CheckParent returns nil if the kernel has the directory nodeID below parentID.
 // It waits for no directory lock, and needs CAP_DAC_READ_SEARCH.
 func (link *Link) CheckParent(nodeID, parentID uint64) error {
@@ -175,12 +164,7 @@ func (link *Link) callOnInode(kind messageKind, target Target, size uint64) erro
 }
 
 func (link *Link) callSupervisor(header messageHeader, text string) error {
-	_, err := link.fetchResult(header, text)
-	return err
-}
-
-func (link *Link) fetchResult(header messageHeader, text string) (messageHeader, error) {
-	result := make(chan messageHeader, 1)
+	result := make(chan syscall.Errno, 1)
 	link.mu.Lock()
 	link.lastID++
 	id := link.lastID
@@ -194,16 +178,16 @@ func (link *Link) fetchResult(header messageHeader, text string) (messageHeader,
 
 	header.ID = id
 	if err := sendMessage(link.socket, message{messageHeader: header, text: text}); err != nil {
-		return messageHeader{}, errors.Join(ErrDetached, err)
+		return errors.Join(ErrDetached, err)
 	}
 	select {
-	case received := <-result:
-		if received.Errno != 0 {
-			return messageHeader{}, syscall.Errno(received.Errno)
+	case errno := <-result:
+		if errno != 0 {
+			return errno
 		}
-		return received, nil
+		return nil
 	case <-link.done:
-		return messageHeader{}, ErrDetached
+		return ErrDetached
 	}
 }
 
@@ -211,7 +195,7 @@ func (link *Link) deliverResult(result message) {
 	link.mu.Lock()
 	defer link.mu.Unlock()
 	if waiter := link.results[result.ID]; waiter != nil {
-		waiter <- result.messageHeader
+		waiter <- syscall.Errno(result.Errno)
 		delete(link.results, result.ID)
 	}
 }

@@ -43,8 +43,6 @@ const (
 	kindCheckSize
 	kindWaitForInodeLock
 	kindProbeSharedLock
-	kindResumeProbes
-	kindReadPermissions
 	// The daemon asks whether the parent of a directory is ParentID.
 	kindCheckParent
 	// The daemon passes a socket for the write-backs of an inode.
@@ -71,8 +69,6 @@ type messageHeader struct {
 	ThreadID uint32
 	Offset   uint64
 	Size     uint64
-	// Permissions is the result of kindReadPermissions.
-	Permissions Permissions
 }
 
 func (request *message) getTarget() Target {

@@ -5,8 +5,8 @@ import "sync/atomic"
 const (
 	// MaxAliasCount bounds the additional node IDs that the kernel holds at once.
 	MaxAliasCount = 1 << 20
-	// MaxNameSlotCount bounds the nodes and names that a daemon passes on to the next. The kernel needs about 20 GB for as many.
-	MaxNameSlotCount = 1 << 25
+	// MaxNodeSlotCount bounds the nodes that a daemon passes on to the next. The kernel needs about 20 GB for as many.
+	MaxNodeSlotCount = 1 << 25
 	// parentHintBits sizes the hash table of parents. A collision loses the older hint.
 	parentHintBits = 16
 )
@@ -20,9 +20,9 @@ type nodeLayout struct {
 	// retentionCount is the number of retention slots that have ever been used.
 	retentionCount atomic.Uint32
 	retentions     [MaxHandleCount]RetentionSlot
-	// nameCount is the number of name slots that have ever been used.
-	nameCount atomic.Uint32
-	names     [MaxNameSlotCount]NameSlot
+	// nodeCount is the number of node slots that have ever been used.
+	nodeCount atomic.Uint32
+	slots     [MaxNodeSlotCount]NodeSlot
 	parents   [1 << parentHintBits]struct{ directory, parent atomic.Uint64 }
 }
 
@@ -45,28 +45,24 @@ func (table *HandleTable) AddAliasSlot() (int, bool) {
 	return addIndex(&table.layout.nodes.aliasCount, MaxAliasCount)
 }
 
-// NameSlot describes a node of the kernel, or one of its names.
-type NameSlot struct {
+// NodeSlot describes a node of the kernel.
+type NodeSlot struct {
 	// Inode is 0 in a free slot.
 	Inode atomic.Uint64
-	// NameHash is 0 in the slot of the node.
-	NameHash atomic.Uint64
-	// Sequence orders the last reply that named the node. For a name, no rename to it has its source from a reply up to Sequence.
-	Sequence atomic.Uint64
-	// LinkStamp identifies the links that the node had in all replies with Sequence, or is 0.
-	LinkStamp atomic.Int64
+	// SettledNameHash identifies a name to which no rename can have this node as its source, or is 0.
+	SettledNameHash atomic.Uint64
 	// LookupCount is an upper bound of the kernel's references to the node.
 	LookupCount atomic.Uint64
 }
 
-// GetNameSlots returns the name slots that have ever been used.
-func (table *HandleTable) GetNameSlots() []NameSlot {
-	return table.layout.nodes.names[:table.layout.nodes.nameCount.Load()]
+// GetNodeSlots returns the node slots that have ever been used.
+func (table *HandleTable) GetNodeSlots() []NodeSlot {
+	return table.layout.nodes.slots[:table.layout.nodes.nodeCount.Load()]
 }
 
-// AddNameSlot is AddSlot for names.
-func (table *HandleTable) AddNameSlot() (int, bool) {
-	return addIndex(&table.layout.nodes.nameCount, MaxNameSlotCount)
+// AddNodeSlot is AddSlot for nodes.
+func (table *HandleTable) AddNodeSlot() (int, bool) {
+	return addIndex(&table.layout.nodes.nodeCount, MaxNodeSlotCount)
 }
 
 // RetentionSlot names an inode that a program may be using without an open file.

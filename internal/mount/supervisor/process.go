@@ -32,7 +32,6 @@ type daemonProcess struct {
 	lockSlots       chan struct{}
 	probeSlots      chan struct{}
 	writeBackSlots  chan struct{}
-	resumeSlots     chan struct{}
 	parentSlots     chan struct{}
 	// ready and exited each deliver one value.
 	ready  chan struct{}
@@ -78,7 +77,6 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 		lockSlots:       make(chan struct{}, maxBlockedNotifications),
 		probeSlots:      make(chan struct{}, maxBlockedNotifications),
 		writeBackSlots:  make(chan struct{}, maxBlockedNotifications),
-		resumeSlots:     make(chan struct{}, maxBlockedNotifications),
 		parentSlots:     make(chan struct{}, maxBlockedNotifications),
 		ready:           make(chan struct{}, 1),
 		exited:          make(chan error, 1),
@@ -123,10 +121,6 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runInodeCall(request, daemon.sizeCheckSlots, func(descriptor int) error { return checkSize(descriptor, request.Size) })
 		case kindWaitForInodeLock:
 			go daemon.runInodeCall(request, daemon.lockSlots, waitForInodeLock)
-		case kindResumeProbes:
-			go daemon.runInodeCall(request, daemon.resumeSlots, resumeProbes)
-		case kindReadPermissions:
-			go daemon.sendPermissions(request)
 		case kindCheckParent:
 			go daemon.runNotification(request.ID, daemon.parentSlots, func() error {
 				return daemon.supervisor.mount.checkParent(request.NodeID, request.ParentID)
@@ -166,17 +160,6 @@ func (daemon *daemonProcess) probeSharedLock(request message) {
 	default:
 		reportBusy()
 	}
-}
-
-// sendPermissions needs no slot, because a request of the kernel waits for each call.
-func (daemon *daemonProcess) sendPermissions(request message) {
-	stored, err := daemon.supervisor.mount.readPermissions(request.getTarget(), func() { daemon.sendResult(request.ID, unix.EBUSY) })
-	if err != nil {
-		daemon.sendResult(request.ID, err)
-		return
-	}
-	// Sending fails only if the daemon has exited.
-	_ = sendMessage(daemon.socket, message{messageHeader: messageHeader{Kind: kindResult, ID: request.ID, Permissions: stored}})
 }
 
 func (daemon *daemonProcess) runInodeCall(request message, slots chan struct{}, call func(descriptor int) error) {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // member is a node or a mount, and its current process.
@@ -36,6 +37,14 @@ func (member *member) getStatePath() string {
 	return getRunPath(member.directory, member.Name+".state")
 }
 
+// GetMountFlags returns the flags that kivo mount needs if it inherits the privileges of this process.
+func GetMountFlags() []string {
+	if threadinfo.CheckAccess() != nil {
+		return []string{"--allow-hidden-callers"}
+	}
+	return nil
+}
+
 // start does nothing but wait for readiness if the member is running.
 func (member *member) start(ctx context.Context) error {
 	if !member.process.Load().isRunning() {
@@ -44,10 +53,10 @@ func (member *member) start(ctx context.Context) error {
 			if err := member.prepareMountPoint(); err != nil {
 				return err
 			}
-			arguments = []string{
+			arguments = append([]string{
 				"mount", member.Path, "--config", member.Config, "--name", member.Name,
 				"--state-file", member.getStatePath(), "--metrics-address", member.HTTPAddress,
-			}
+			}, GetMountFlags()...)
 		}
 		child, err := startProcess(member.directory, member.executable, member.Name, arguments...)
 		if err != nil {
