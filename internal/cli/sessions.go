@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,14 +31,28 @@ type sessionRow struct {
 	OpenedAt      time.Time `json:"opened_at"`
 	IdleSeconds   float64   `json:"idle_seconds"`
 	HoldsMoveLock bool      `json:"holds_move_lock"`
+	// Version is the client's build, if it reports one. SupportedVersion is 0 while the control leader does not know it.
+	Version          string `json:"version,omitempty"`
+	SupportedVersion uint32 `json:"supported_cluster_version,omitempty"`
+}
+
+func (row sessionRow) formatVersion() string {
+	switch {
+	case row.SupportedVersion == 0:
+		return "unknown"
+	case row.Version == "":
+		return strconv.Itoa(int(row.SupportedVersion))
+	}
+	return fmt.Sprintf("%d (%s)", row.SupportedVersion, row.Version)
 }
 
 func newSessionsCommand(global *globalOptions) *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
-		Use:     "sessions",
-		Short:   "List the connected clients",
-		Long:    "List the client sessions. IDLE is the time since the last renewal; a session expires at 10 s.",
+		Use:   "sessions",
+		Short: "List the connected clients",
+		Long: `List the client sessions. IDLE is the time since the last renewal; a session expires at 10 s.
+VERSION is the latest cluster version that the client supports, and its build.`,
 		Example: "  kivo sessions\n  kivo sessions --json | jq '.[] | select(.region == \"west\")'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -53,10 +68,10 @@ func newSessionsCommand(global *globalOptions) *cobra.Command {
 				return printJSON(command, rows)
 			}
 			table := newTable(command.OutOrStdout())
-			fmt.Fprintln(table, "SESSION\tSTATE\tREGION\tHOST\tMOUNT\tOPENED\tIDLE")
+			fmt.Fprintln(table, "SESSION\tSTATE\tREGION\tHOST\tMOUNT\tOPENED\tIDLE\tVERSION")
 			for _, row := range rows {
-				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%.1fs\n",
-					row.Session, row.State, row.Region, row.Host, row.Mount, row.OpenedAt.Format(time.RFC3339), row.IdleSeconds)
+				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%.1fs\t%s\n",
+					row.Session, row.State, row.Region, row.Host, row.Mount, row.OpenedAt.Format(time.RFC3339), row.IdleSeconds, row.formatVersion())
 			}
 			return table.Flush()
 		},
@@ -88,6 +103,7 @@ func (admin sessionAdmin) listSessionRows(ctx context.Context) ([]sessionRow, er
 			OpenedAt:      time.Unix(record.GetOpening().GetUnixTime(), 0).UTC(),
 			IdleSeconds:   time.Duration(session.GetIdleNanoseconds()).Round(time.Millisecond).Seconds(),
 			HoldsMoveLock: record.GetId() == response.GetMoveLockHolder(),
+			Version:       escapeText(session.GetBuild().GetVersion()), SupportedVersion: session.GetBuild().GetSupportedVersion(),
 		})
 	}
 	return rows, nil

@@ -124,6 +124,9 @@ func printStatus(output io.Writer, status *health.Status) error {
 			fmt.Fprintf(table, "%s\t%s: %s\n", columns, name, node.Sections[name].Summary)
 			columns = "\t\t\t"
 		}
+		if node.IsReachable {
+			fmt.Fprintf(table, "%s\tversion: %s, supports cluster version %d\n", columns, node.Version, node.SupportedVersion)
+		}
 	}
 	return table.Flush()
 }

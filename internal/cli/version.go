@@ -8,6 +8,7 @@ import (
 
 	"github.com/kivane/kivo/internal/process/version"
 	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 func init() { register(groupInspect, newVersionCommand) }
@@ -19,8 +20,8 @@ func newVersionCommand(*globalOptions) *cobra.Command {
 		Example: "  kivo version",
 		Args:    cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintf(command.OutOrStdout(), "kivo %s (protocol %s, %s, %s/%s)\n",
-				version.Get(), transport.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintf(command.OutOrStdout(), "kivo %s (protocol %s, cluster version %d, %s, %s/%s)\n",
+				version.Get(), transport.ProtocolVersion, volume.LatestClusterVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

@@ -45,6 +45,7 @@ func (replica *Replica) isWindowOpen() bool {
 
 // propose sends entry to the log without admission, and resends it until it applies.
 func (replica *Replica) propose(entry *metapb.LogEntry, pending *proposal, now time.Time) {
+	entry.ClusterVersion = max(uint32(replica.EntryVersion), entry.GetCommand().GetRaiseVersion())
 	replica.proposals.add(entry, pending, now)
 	replica.sendProposals(pending)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/fairqueue"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // resendTimeout is the time without an applied proposal after which one is resent although no later one has overtaken it.
@@ -64,7 +63,6 @@ func (table *proposalTable) add(entry *metapb.LogEntry, pending *proposal, now t
 	table.counter++
 	entry.Region, entry.Incarnation = uint32(table.self.region), table.self.incarnation
 	entry.Proposal, entry.UnixNanoseconds = table.counter, now.UnixNano()
-	entry.ClusterVersion = uint32(volume.LatestClusterVersion)
 	// Encoding fails only for a message that holds invalid unknown fields.
 	pending.data, _ = entry.MarshalVT()
 	if pending.timeout == 0 {

@@ -65,7 +65,7 @@ func newReplay(t *testing.T, seed uint64) *replay {
 		replica := shard.NewReplica(0, uint64(region)+1, shard.Environment{
 			Region: region, Logger: slog.New(slog.DiscardHandler), Metrics: shard.NewMetrics(prometheus.NewRegistry()),
 			Propose: run.propose, SendProgress: run.sendProgress, GetRoundTrips: getRoundTrips,
-			GetNearestRegion: func(volume.Region) volume.Region { return east },
+			GetNearestRegion: func(volume.Region) volume.Region { return east }, EntryVersion: volume.LatestClusterVersion,
 		})
 		store := kv.NewCache(kv.NewMemory(), 1<<20)
 		state, err := shardstate.Load(0, store)

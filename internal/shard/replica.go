@@ -40,6 +40,8 @@ type Environment struct {
 	// GetRoundTrips returns the current round-trip times between the regions.
 	GetRoundTrips func() volume.RoundTrips
 	RetentionMode volume.RetentionMode
+	// EntryVersion is the cluster version that every entry names. Every node must support it. Only a Command names a higher one.
+	EntryVersion volume.ClusterVersion
 }
 
 // identity names a replica in the log. A restarted replica has forgotten its subleases,

@@ -23,6 +23,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/version"
 	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -103,6 +104,8 @@ type Router struct {
 	control    *controlClient
 	clusterMap atomic.Pointer[clusterpb.ClusterMap]
 	current    atomic.Pointer[Session]
+	// activeVersion is the highest that a response of the control log has named.
+	activeVersion atomic.Uint32
 	// position belongs to the opener or the renewer of the session.
 	position *metapb.HistoryPosition
 	// shardPositions holds the latest position of each shard's responses. The mutex of the running session guards it.
@@ -149,6 +152,12 @@ func (router *Router) Session() *Session { return router.current.Load() }
 
 // ClusterMap returns the newest known cluster map, which is immutable.
 func (router *Router) ClusterMap() *clusterpb.ClusterMap { return router.clusterMap.Load() }
+
+// GetClusterVersion returns the active cluster version as far as the client knows it. A request that is sent
+// afterwards applies by the rules of that version or a later one, in any shard. The result only rises.
+func (router *Router) GetClusterVersion() volume.ClusterVersion {
+	return max(volume.ClusterVersion(router.activeVersion.Load()), volume.BaseClusterVersion)
+}
 
 // ExpectSuccessor makes Close leave the session to expire, or to be ended by a router that has it as Config.Previous.
 // Collection rounds wait for the successor of such a session, and not for that of a closed one.
@@ -213,6 +222,7 @@ func (router *Router) reopenSession(ctx context.Context, previous *metapb.Sessio
 func (router *Router) openSession(ctx context.Context, previous *metapb.SessionToken) (*Session, error) {
 	request := &controlpb.OpenSessionRequest{
 		ProtocolVersion: controlpb.ProtocolVersion,
+		Build:           newClientBuild(),
 		Previous:        previous,
 		Position:        router.position,
 		Nonce:           rand.Uint64() | 1,
@@ -242,9 +252,14 @@ func (router *Router) openSession(ctx context.Context, previous *metapb.SessionT
 		return nil, err
 	}
 	router.installClusterMap(response.GetClusterMap())
+	router.installActiveVersion(response.GetActiveVersion())
 	router.installPosition(response.GetToken().GetPosition())
 	router.metrics.sessionsOpened.Inc()
 	return startSession(router, response, sendTime), nil
+}
+
+func newClientBuild() *controlpb.ClientBuild {
+	return &controlpb.ClientBuild{Version: truncateName(version.Get()), SupportedVersion: uint32(volume.LatestClusterVersion)}
 }
 
 func truncateName(name string) []byte { return []byte(name[:min(len(name), controlpb.MaxNameSize)]) }
@@ -260,4 +275,9 @@ func (router *Router) installClusterMap(clusterMap *clusterpb.ClusterMap) {
 	if clusterMap != nil && clusterMap.GetVersion() >= router.ClusterMap().GetVersion() {
 		router.clusterMap.Store(clusterMap)
 	}
+}
+
+// installActiveVersion has the callers of installClusterMap.
+func (router *Router) installActiveVersion(activeVersion uint32) {
+	router.activeVersion.Store(max(router.activeVersion.Load(), activeVersion))
 }

@@ -183,8 +183,11 @@ func (session *Session) renewPeriodically() {
 	reporter := openInodeReporter{listOpenInodes: router.config.ListOpenInodes}
 	var report *controlpb.OpenInodeReport
 	var inspection *candidateInspection
+	build := newClientBuild()
 	for lastSendTime := session.origin; report != nil || wait.Sleep(session.ctx, renewalInterval-time.Since(lastSendTime)) == nil; {
-		request := &controlpb.RenewSessionRequest{Token: session.Token(), ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report}
+		request := &controlpb.RenewSessionRequest{
+			Token: session.Token(), ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report, Build: build,
+		}
 		response, sendTime, err := callControl(session.ctx, router.control, controlpb.ControlClient.RenewSession, request)
 		if err != nil {
 			session.endWithError(err)
@@ -195,6 +198,7 @@ func (session *Session) renewPeriodically() {
 		lastSendTime = sendTime
 		session.deadline.Store(int64(sendTime.Sub(session.origin) + volume.SessionTerm))
 		router.installClusterMap(response.GetClusterMap())
+		router.installActiveVersion(response.GetActiveVersion())
 		router.installPosition(response.GetPosition())
 		session.token.Store(&metapb.SessionToken{Session: request.Token.GetSession(), Secret: request.Token.GetSecret(), Position: response.GetPosition()})
 		report, inspection = nil, session.updateInspection(inspection, response.GetCollectionRound())

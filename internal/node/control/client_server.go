@@ -72,6 +72,14 @@ func copyPosition(position *metapb.HistoryPosition) *metapb.HistoryPosition {
 	return &metapb.HistoryPosition{Epoch: position.Epoch, Index: position.Index}
 }
 
+// copyBuild omits unknown fields, and bounds the version's size.
+func copyBuild(build *controlpb.ClientBuild) *controlpb.ClientBuild {
+	return &controlpb.ClientBuild{
+		Version:          build.GetVersion()[:min(len(build.GetVersion()), controlpb.MaxNameSize)],
+		SupportedVersion: max(build.GetSupportedVersion(), uint32(volume.BaseClusterVersion)),
+	}
+}
+
 func validateOpenRequest(request *controlpb.OpenSessionRequest) error {
 	if version := request.GetProtocolVersion(); version != controlpb.ProtocolVersion {
 		return status.Errorf(codes.InvalidArgument, "the client has protocol version %d, expected %d", version, controlpb.ProtocolVersion)
@@ -111,8 +119,11 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 	if result.GetOutcome() == outcomePending {
 		return nil, status.Errorf(codes.Unavailable, "session %d is not yet fenced in every shard", opening.GetPrevious())
 	}
-	if result.GetWasAlreadyOpen() {
-		renewed, err := server.service.renewSession(ctx, &controlpb.Renewal{Session: result.GetSession()})
+	if renewal := (&controlpb.Renewal{Session: result.GetSession(), Build: copyBuild(request.GetBuild())}); !result.GetWasAlreadyOpen() {
+		// This only tells the leader the client's build, as every later renewal does.
+		_, _ = server.service.queueRenewal(renewal)
+	} else {
+		renewed, err := server.service.renewSession(ctx, renewal)
 		if err != nil || !renewed.GetIsRenewed() {
 			return nil, status.Errorf(codes.Unavailable, "session %d, which an earlier attempt opened, could not be renewed", result.GetSession())
 		}
@@ -128,7 +139,7 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 	}
 	return &controlpb.OpenSessionResponse{
 		Token: tokens[0], UnfencedPredecessors: tokens[1:], InodeRange: result.GetInodeRange(), WasPreviousEvicted: result.GetWasPreviousEvicted(),
-		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()),
+		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()), ActiveVersion: result.GetActiveVersion(),
 	}, nil
 }
 
@@ -158,7 +169,9 @@ func (server *clientServer) RenewSession(ctx context.Context, request *controlpb
 	if err != nil {
 		return nil, convertError(err)
 	}
-	renewal := &controlpb.Renewal{Session: uint64(session), Position: copyPosition(request.GetToken().GetPosition())}
+	renewal := &controlpb.Renewal{
+		Session: uint64(session), Position: copyPosition(request.GetToken().GetPosition()), Build: copyBuild(request.GetBuild()),
+	}
 	if report := request.GetReport(); report != nil {
 		if count := len(report.GetInodes()); count > controlpb.MaxReportedInodeCount {
 			return nil, status.Errorf(codes.InvalidArgument, "the report has %d inodes, more than %d", count, controlpb.MaxReportedInodeCount)
@@ -174,6 +187,7 @@ func (server *clientServer) RenewSession(ctx context.Context, request *controlpb
 	}
 	return &controlpb.RenewSessionResponse{
 		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()), CollectionRound: result.GetCollectionRound(), Position: result.GetPosition(),
+		ActiveVersion: result.GetActiveVersion(),
 	}, nil
 }
 

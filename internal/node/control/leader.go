@@ -34,7 +34,7 @@ var errNotLeader = errors.New("this node does not lead the control log")
 // it has applied all entries of earlier terms. And an expiry applies only in the term
 // of the leader that decided it, which acknowledges no renewal from then on.
 //
-// The replica's mutex guards isExpired and collector.
+// The replica's mutex guards isExpired, builds and collector.
 type leader struct {
 	replica    *replica
 	term       uint64
@@ -43,15 +43,18 @@ type leader struct {
 	goroutines sync.WaitGroup
 
 	isExpired map[volume.SessionID]bool
+	builds    map[volume.SessionID]*controlpb.ClientBuild
 	collector collector
 }
 
 func startLeader(replica *replica, term uint64) *leader {
 	started := &leader{replica: replica, term: term, isExpired: make(map[volume.SessionID]bool)}
+	started.builds = make(map[volume.SessionID]*controlpb.ClientBuild)
 	started.ctx, started.cancel = context.WithCancel(context.Background())
 	started.goroutines.Go(started.expireSessions)
 	started.goroutines.Go(started.removeEndingSessions)
 	started.goroutines.Go(started.runRounds)
+	started.goroutines.Go(started.activateVersions)
 	return started
 }
 
@@ -94,6 +97,7 @@ func (leader *leader) renewSessions(ctx context.Context, batch *controlpb.Renewa
 		id, result := volume.SessionID(renewal.GetSession()), &controlpb.RenewalResult{Position: committed.GetPosition()}
 		if state := leader.replica.mu.state; state.isLive(renewal.GetSession()) && state.hasPosition(renewal.GetPosition()) && !leader.isExpired[id] {
 			result.IsRenewed, result.CollectionRound = true, leader.collector.acceptReport(id, renewal.GetReport())
+			result.ActiveVersion, leader.builds[id] = committed.GetActiveVersion(), cmp.Or(renewal.GetBuild(), leader.builds[id])
 		}
 		response.Results = append(response.Results, result)
 	}
@@ -115,7 +119,8 @@ func (leader *leader) listSessions(ctx context.Context) (*controlpb.ListSessions
 		idleDuration := leader.replica.mu.timers.getIdleDuration(id)
 		record = record.CloneVT()
 		record.Opening.Nonce = 0 // It would yield the session's token.
-		response.Sessions = append(response.Sessions, &controlpb.SessionStatus{Record: record, IdleNanoseconds: int64(idleDuration)})
+		session := &controlpb.SessionStatus{Record: record, IdleNanoseconds: int64(idleDuration), Build: leader.builds[id]}
+		response.Sessions = append(response.Sessions, session)
 	}
 	slices.SortFunc(response.Sessions, func(left, right *controlpb.SessionStatus) int {
 		return cmp.Compare(left.GetRecord().GetId(), right.GetRecord().GetId())
@@ -145,6 +150,7 @@ func (leader *leader) markOverdueSessions() (overdue []uint64) {
 	defer leader.replica.mu.Unlock()
 	state, service := leader.replica.mu.state, leader.replica.service
 	maps.DeleteFunc(leader.isExpired, func(id volume.SessionID, _ bool) bool { return state.sessions[id] == nil })
+	maps.DeleteFunc(leader.builds, func(id volume.SessionID, _ *controlpb.ClientBuild) bool { return state.sessions[id] == nil })
 	for id, record := range state.sessions {
 		if isEnding(record) || !leader.isExpired[id] && leader.replica.mu.timers.getIdleDuration(id) < expiryDelay {
 			continue
@@ -169,7 +175,9 @@ func (leader *leader) removeEndingSessions() {
 		if ending == nil {
 			return
 		}
-		if !leader.runInEveryShard("fence", ending, shards.FenceSessions) || !leader.runInEveryShard("purge", ending, shards.PurgeSessions) {
+		fence := func(ctx context.Context, shard volume.ShardID) error { return shards.FenceSessions(ctx, shard, ending) }
+		purge := func(ctx context.Context, shard volume.ShardID) error { return shards.PurgeSessions(ctx, shard, ending) }
+		if !leader.runInEveryShard("fence sessions", fence) || !leader.runInEveryShard("purge sessions", purge) {
 			return
 		}
 		removal := &controlpb.RemoveCommand{}
@@ -200,22 +208,20 @@ func (leader *leader) waitForEndingSessions() (ending []volume.SessionID) {
 }
 
 // runInEveryShard retries step until it has succeeded in all shards. It returns false when leadership has ended.
-func (leader *leader) runInEveryShard(
-	stepName string, sessions []volume.SessionID, step func(context.Context, volume.ShardID, []volume.SessionID) error,
-) bool {
+func (leader *leader) runInEveryShard(stepName string, step func(context.Context, volume.ShardID) error) bool {
 	config := leader.replica.service.config
 	var steps sync.WaitGroup
 	for shard := range volume.ShardID(len(config.ClusterMap.Get().GetShards())) {
 		steps.Go(func() {
 			for attempt := 0; leader.ctx.Err() == nil; attempt++ {
 				ctx, cancel := context.WithTimeout(leader.ctx, shardAttemptTimeout)
-				err := step(ctx, shard, sessions)
+				err := step(ctx, shard)
 				cancel()
 				if err == nil {
 					return
 				}
 				if attempt == shardWarningAttempt {
-					config.Logger.Warn("the end of sessions waits for a shard", "step", stepName, "shard", shard, "error", err)
+					config.Logger.Warn("the control leader waits for a shard", "step", stepName, "shard", shard, "error", err)
 				}
 				_ = wait.Sleep(leader.ctx, retryInterval)
 			}

@@ -27,12 +27,20 @@ type queuedRenewal struct {
 	done   chan struct{}
 }
 
-func (service *Service) renewSession(ctx context.Context, renewal *controlpb.Renewal) (*controlpb.RenewalResult, error) {
+func (service *Service) queueRenewal(renewal *controlpb.Renewal) (*queuedRenewal, error) {
 	queued := &queuedRenewal{renewal: renewal, done: make(chan struct{})}
 	select {
 	case service.renewals <- queued:
+		return queued, nil
 	default:
 		return nil, errRenewalQueueFull
+	}
+}
+
+func (service *Service) renewSession(ctx context.Context, renewal *controlpb.Renewal) (*controlpb.RenewalResult, error) {
+	queued, err := service.queueRenewal(renewal)
+	if err != nil {
+		return nil, err
 	}
 	select {
 	case <-queued.done:

@@ -62,6 +62,7 @@ func (replica *replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 			position := replica.mu.state.recordPosition(batch, entry.Term, entry.Index, command.GetEpochId())
 			result := replica.mu.state.applyCommand(batch, entry.Term, command)
 			result.Position, entries[index].Result = position, result
+			result.ClusterVersion, result.ActiveVersion = replica.mu.state.shared.ClusterVersion, replica.mu.state.shared.ActiveVersion
 			isChanged = isChanged || command.GetRenew() == nil
 			for _, id := range command.GetRenew().GetSessions() {
 				if replica.mu.state.isLive(id) {
@@ -136,7 +137,15 @@ func (replica *replica) waitForState(ctx context.Context, isReady func(*state) b
 }
 
 func (replica *replica) commitCommand(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
-	data, err := (&controlpb.Command{ClusterVersion: uint32(volume.LatestClusterVersion), EpochId: max(rand.Uint64(), 1), Kind: command.GetKind()}).MarshalVT()
+	version, err := replica.selectCommandVersion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	version = max(version, volume.ClusterVersion(command.GetClusterVersion()))
+	if err := version.CheckSupported(); err != nil {
+		return nil, err
+	}
+	data, err := (&controlpb.Command{ClusterVersion: uint32(version), EpochId: max(rand.Uint64(), 1), Kind: command.GetKind()}).MarshalVT()
 	if err != nil {
 		return nil, err
 	}
@@ -149,6 +158,9 @@ func (replica *replica) commitCommand(ctx context.Context, command *controlpb.Co
 
 // executeCommand commits command, and waits up to maxPendingWait for what it depends on.
 func (replica *replica) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
+	if command.GetOpen() != nil && replica.waitForState(ctx, (*state).canOpenSession) != nil {
+		return nil, errInitialVersionInactive
+	}
 	result, err := replica.commitCommand(ctx, command)
 	if err != nil {
 		return nil, err

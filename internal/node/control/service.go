@@ -50,6 +50,8 @@ type Shards interface {
 	FenceSessions(ctx context.Context, shard volume.ShardID, sessions []volume.SessionID) error
 	// PurgeSessions gives away what the sessions hold in the shard. It is idempotent.
 	PurgeSessions(ctx context.Context, shard volume.ShardID, sessions []volume.SessionID) error
+	// RaiseVersion returns once the shard's log has version. It is idempotent.
+	RaiseVersion(ctx context.Context, shard volume.ShardID, version volume.ClusterVersion) error
 	// ViewLocalReplica calls view with current state. It fails if this node has no replica of the shard.
 	ViewLocalReplica(ctx context.Context, shard volume.ShardID, view func(kv.Reader)) error
 }
@@ -63,6 +65,10 @@ type Config struct {
 	Shards     Shards
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// SupportedVersion is the latest cluster version that the node reports.
+	SupportedVersion volume.ClusterVersion
+	// RaiseDataFormat durably closes the node's data directory to builds that lack version.
+	RaiseDataFormat func(version volume.ClusterVersion) error
 }
 
 // Service is one node's access to the control log.
@@ -76,6 +82,8 @@ type Service struct {
 	anyReplica, leaderReplica replicaSelector
 	renewals                  chan *queuedRenewal
 	candidates                candidateCache
+	// activeVersion is 0 until adoptVersion sets it.
+	activeVersion atomic.Uint32
 }
 
 type metrics struct {
@@ -105,7 +113,10 @@ func NewService(config Config) *Service {
 // Run serves until ctx ends. The replica stops with its Raft group.
 func (service *Service) Run(ctx context.Context) {
 	var fetch sync.WaitGroup
-	fetch.Go(func() { service.fetchTokenKey(ctx) })
+	fetch.Go(func() {
+		service.fetchTokenKey(ctx)
+		service.followActiveVersion(ctx)
+	})
 	service.relayRenewals(ctx)
 	fetch.Wait()
 }

@@ -132,6 +132,8 @@ func (state *state) applyCommand(store kv.Writer, term uint64, command *controlp
 		state.retireMoveTickets(store, kind.UnlockMoves.GetSession(), kind.UnlockMoves.GetTicket())
 	case *controlpb.Command_ClusterMap:
 		result.Outcome = state.replaceClusterMap(store, kind.ClusterMap)
+	case *controlpb.Command_ActivateVersion:
+		state.activateVersion(kind.ActivateVersion)
 	}
 	kv.SetMessage(store, []byte{stateKey}, state.shared)
 	return result

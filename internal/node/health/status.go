@@ -19,6 +19,8 @@ type Status struct {
 	ClusterID string `json:"cluster_id"`
 	// ClusterVersion is the lowest version of any log, or 0 if no node knows one.
 	ClusterVersion volume.ClusterVersion `json:"cluster_version"`
+	// IsFinalizationPending means that every node supports a higher version than any log has.
+	IsFinalizationPending bool `json:"finalization_pending"`
 	// IsHealthy means that there are no problems: everything has three current copies.
 	IsHealthy             bool     `json:"healthy"`
 	MapVersion            uint64   `json:"map_version"`
@@ -53,6 +55,9 @@ type Node struct {
 	Version       string             `json:"version,omitempty"`
 	UptimeSeconds int64              `json:"uptime_seconds,omitempty"`
 	Sections      map[string]Section `json:"sections,omitempty"`
+	// SupportedVersion is the latest cluster version of the node's build, and ActiveVersion the one that it has adopted.
+	SupportedVersion volume.ClusterVersion `json:"supported_cluster_version,omitempty"`
+	ActiveVersion    volume.ClusterVersion `json:"active_cluster_version,omitempty"`
 }
 
 // Section is the state of one subsystem of a node.
@@ -97,6 +102,7 @@ func newStatus(clusterID string, clusterMap *clusterpb.ClusterMap, results map[v
 		}
 		cluster.Nodes = append(cluster.Nodes, node)
 	}
+	cluster.addVersionMessages(getHighestVersion(results))
 	cluster.IsHealthy = len(cluster.Problems) == 0
 	return cluster
 }
@@ -118,7 +124,8 @@ func (cluster *Status) addReport(node *Node, region *Region, report *statuspb.Re
 	var problems []string
 	var criticalRegions volume.RegionSet
 	region.ReachableNodeCount++
-	node.IsReachable, node.Version, node.Sections = true, report.GetVersion(), map[string]Section{}
+	node.IsReachable, node.Sections = true, map[string]Section{}
+	node.setVersions(report)
 	node.UptimeSeconds = report.GetUptimeNanoseconds() / int64(time.Second)
 	if version := report.GetClusterMap().GetVersion(); version < cluster.MapVersion {
 		problems = append(problems, fmt.Sprintf("%s: has cluster map version %d of %d", node.Name, version, cluster.MapVersion))

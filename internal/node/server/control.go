@@ -28,7 +28,7 @@ func (node *Node) startControl() error {
 	node.control = control.NewService(control.Config{
 		Region: node.Region, ClusterMap: node.ClusterMap, Shards: controlShards{node},
 		Connect: func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
-		Logger:  node.Logger, Registerer: node.Metrics,
+		Logger:  node.Logger, Registerer: node.Metrics, SupportedVersion: node.SupportedVersion, RaiseDataFormat: node.raiseDataFormat,
 	})
 	node.raftHost.RegisterControlFactory(node.control.NewStateMachine)
 	controlpb.RegisterControlServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), bootstrapGuard{node.control.NewClientServer(), node})
@@ -60,6 +60,9 @@ func (guard bootstrapGuard) OpenSession(ctx context.Context, request *controlpb.
 // GetControl returns the node's access to the control log.
 func (node *Node) GetControl() *control.Service { return node.control }
 
+// GetClusterVersion is control.Service.GetClusterVersion.
+func (node *Node) GetClusterVersion() volume.ClusterVersion { return node.control.GetClusterVersion() }
+
 // controlShards implements control.Shards. It resolves the shard host at each call, because that starts later.
 type controlShards struct{ node *Node }
 
@@ -69,6 +72,10 @@ func (shards controlShards) FenceSessions(ctx context.Context, id volume.ShardID
 
 func (shards controlShards) PurgeSessions(ctx context.Context, id volume.ShardID, sessions []volume.SessionID) error {
 	return shards.node.shards.PurgeSessions(ctx, id, sessions)
+}
+
+func (shards controlShards) RaiseVersion(ctx context.Context, id volume.ShardID, version volume.ClusterVersion) error {
+	return shards.node.shards.RaiseVersion(ctx, id, version)
 }
 
 func (shards controlShards) ViewLocalReplica(ctx context.Context, id volume.ShardID, view func(kv.Reader)) error {

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// A directory of an older format is raised to dataFormatVersion before any store is opened, so that older builds refuse it.
-	dataFormatVersion     = 3
 	identityFileName      = "identity.json"
 	temporaryIdentityName = identityFileName + ".tmp"
 	lockFileName          = "LOCK"
@@ -26,12 +24,14 @@ const (
 
 // directoryIdentity binds a data directory to one node of one cluster.
 type directoryIdentity struct {
-	FormatVersion      int           `json:"format_version"`
-	ClusterID          string        `json:"cluster_id"`
-	ClusterFingerprint string        `json:"cluster_fingerprint"`
-	NodeID             volume.NodeID `json:"node_id"`
-	NodeName           string        `json:"node_name"`
-	Region             string        `json:"region"`
+	// FormatVersion is the cluster version that a build needs for the directory. It is raised to
+	// BaseClusterVersion before any store is opened, and to a later version once that is active.
+	FormatVersion      volume.ClusterVersion `json:"format_version"`
+	ClusterID          string                `json:"cluster_id"`
+	ClusterFingerprint string                `json:"cluster_fingerprint"`
+	NodeID             volume.NodeID         `json:"node_id"`
+	NodeName           string                `json:"node_name"`
+	Region             string                `json:"region"`
 	// InitialAddress is the first address that was recorded. It binds nothing.
 	InitialAddress string `json:"initial_address,omitempty"`
 }
@@ -40,7 +40,7 @@ type directoryIdentity struct {
 func (node *Node) openDataDirectory() error {
 	settings := node.Config
 	lock, err := claimDirectory(node.FS, settings.DataDirectory, directoryIdentity{
-		FormatVersion: dataFormatVersion, ClusterID: settings.Cluster.ID, ClusterFingerprint: settings.Cluster.Fingerprint(),
+		FormatVersion: volume.BaseClusterVersion, ClusterID: settings.Cluster.ID, ClusterFingerprint: settings.Cluster.Fingerprint(),
 		NodeID: settings.ID, NodeName: settings.Name, Region: settings.Region, InitialAddress: settings.Address,
 	})
 	if err != nil {
@@ -50,6 +50,20 @@ func (node *Node) openDataDirectory() error {
 	identity, err := readIdentity(node.FS, settings.DataDirectory)
 	node.hasMoved = identity.InitialAddress != settings.Address
 	return err
+}
+
+// raiseDataFormat makes builds that lack version refuse the data directory.
+func (node *Node) raiseDataFormat(version volume.ClusterVersion) error {
+	identity, err := readIdentity(node.FS, node.Config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	// An earlier attempt may have renamed the file without syncing its directory.
+	if identity.FormatVersion >= version {
+		return syncAncestors(node.FS, node.Config.DataDirectory)
+	}
+	identity.FormatVersion = version
+	return writeIdentity(node.FS, node.Config.DataDirectory, identity)
 }
 
 // claimDirectory leaves a directory that Kivo did not create unchanged.
@@ -77,6 +91,7 @@ func claimDirectory(filesystem vfs.FS, directory string, expected directoryIdent
 		err = writeIdentity(filesystem, directory, expected)
 	} else if err == nil {
 		expected.InitialAddress = cmp.Or(actual.InitialAddress, expected.InitialAddress)
+		expected.FormatVersion = max(actual.FormatVersion, expected.FormatVersion)
 		if err = checkIdentity(actual, expected); err == nil && actual != expected {
 			err = writeIdentity(filesystem, directory, expected)
 		}
@@ -88,8 +103,8 @@ func claimDirectory(filesystem vfs.FS, directory string, expected directoryIdent
 }
 
 func checkIdentity(actual, expected directoryIdentity) error {
-	if actual.FormatVersion < 1 || actual.FormatVersion > expected.FormatVersion {
-		return fmt.Errorf("has format version %d, but this build supports versions 1 to %d", actual.FormatVersion, expected.FormatVersion)
+	if latest := volume.LatestClusterVersion; actual.FormatVersion < 1 || actual.FormatVersion > latest {
+		return fmt.Errorf("has format version %d, but this build supports versions 1 to %d", actual.FormatVersion, latest)
 	}
 	actual.FormatVersion, actual.InitialAddress = expected.FormatVersion, expected.InitialAddress
 	switch {

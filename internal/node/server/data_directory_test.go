@@ -1,10 +1,13 @@
 package server
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/volume"
 )
 
 func TestClaimDirectoryRefusesForeignDirectories(t *testing.T) {
@@ -19,7 +22,6 @@ func TestClaimDirectoryRefusesForeignDirectories(t *testing.T) {
 
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	for expected, change := range map[string]func(*directoryIdentity){
-		"has format version 1":          func(identity *directoryIdentity) { identity.FormatVersion = 0 },
 		"belongs to cluster a":          func(identity *directoryIdentity) { identity.ClusterID = "b" },
 		"other regions, shards":         func(identity *directoryIdentity) { identity.ClusterFingerprint = "g" },
 		`belongs to node "east-node-0"`: func(identity *directoryIdentity) { identity.NodeID = 2 },
@@ -39,21 +41,31 @@ func TestClaimDirectoryRefusesForeignDirectories(t *testing.T) {
 	require.Equal(t, []string{"kivo"}, names)
 }
 
-func TestClaimDirectoryRaisesAnOlderFormat(t *testing.T) {
-	const directory = "/var/lib/kivo"
-	older := directoryIdentity{FormatVersion: 1, ClusterID: "a", NodeID: 1}
-	newer, foreign := older, older
-	newer.FormatVersion = dataFormatVersion
-	foreign.FormatVersion, foreign.NodeID = dataFormatVersion, 2
-	disk := vfs.NewCrashableMem()
-	claimAndCrash := func(identity directoryIdentity) error {
-		_, err := claimDirectory(disk, directory, identity)
+func TestClaimDirectoryRaisesAnOlderFormatAndKeepsANewerOne(t *testing.T) {
+	const directory, base, latest = "/var/lib/kivo", volume.BaseClusterVersion, volume.LatestClusterVersion
+	for _, test := range []struct {
+		stored, expected volume.ClusterVersion
+		node             volume.NodeID
+		expectedError    string
+	}{
+		{1, base, 1, ""},
+		{base, base, 1, ""},
+		{latest, latest, 1, ""},
+		{1, 1, 2, "belongs to node"},
+		{0, 0, 1, "has format version 0"},
+		{latest + 1, latest + 1, 1, fmt.Sprintf("has format version %d, but this build supports versions 1 to %d", latest+1, latest)},
+	} {
+		disk := vfs.NewCrashableMem()
+		_, err := claimDirectory(disk, directory, directoryIdentity{FormatVersion: test.stored, NodeID: 1})
+		require.NoError(t, err)
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
-		return err
+		if _, err = claimDirectory(disk, directory, directoryIdentity{FormatVersion: base, NodeID: test.node}); test.expectedError == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, test.expectedError)
+		}
+		identity, err := readIdentity(disk.CrashClone(vfs.CrashCloneCfg{}), directory)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, identity.FormatVersion)
 	}
-	require.NoError(t, claimAndCrash(older))
-	require.ErrorContains(t, claimAndCrash(foreign), "belongs to node")
-	require.NoError(t, claimAndCrash(older), "a refused directory keeps its format")
-	require.NoError(t, claimAndCrash(newer))
-	require.ErrorContains(t, claimAndCrash(older), "has format version 3")
 }

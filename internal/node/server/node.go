@@ -2,6 +2,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// Options are a node's configuration and its access to the outside. All but Restart are required.
+// Options are a node's configuration and its access to the outside. All but Restart and SupportedVersion are required.
 type Options struct {
 	Config   *config.Node
 	Endpoint transport.Endpoint
@@ -32,6 +33,8 @@ type Options struct {
 	Metrics  prometheus.Registerer
 	// Restart replaces the process with a new run of the same node. It returns only if that fails.
 	Restart func()
+	// SupportedVersion replaces LatestClusterVersion in what the node reports, so that a test can imitate an older build.
+	SupportedVersion volume.ClusterVersion
 }
 
 // Node is a running server. Each subsystem has a start method and an embedded
@@ -66,6 +69,7 @@ type Node struct {
 
 // Start opens the data directory and starts serving.
 func Start(options Options) (*Node, error) {
+	options.SupportedVersion = cmp.Or(options.SupportedVersion, volume.LatestClusterVersion)
 	node := &Node{Options: options, ID: options.Config.ID}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	for _, start := range []func() error{

@@ -107,6 +107,8 @@ func (service statusService) GetReport(ctx context.Context, _ *statuspb.ReportRe
 		ClusterMap:        node.ClusterMap.Get(),
 		Hub:               uint32(node.Mesh.Hub()),
 		Sections:          make([]*statuspb.Section, len(node.statusSources)),
+		SupportedVersion:  uint32(node.SupportedVersion),
+		ActiveVersion:     uint32(node.GetClusterVersion()),
 	}
 	raftStatus := node.raftHost.GetStatus()
 	report.HasControlQuorum = raftStatus.GetGroup(raftgroup.ControlGroup).IsCaughtUp

@@ -126,8 +126,10 @@ type SessionStatus struct {
 	Record *SessionRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// Since the last renewal, or since the leader was elected.
 	IdleNanoseconds int64 `protobuf:"varint,2,opt,name=idle_nanoseconds,json=idleNanoseconds,proto3" json:"idle_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent until a renewal has reported it to the current leader.
+	Build         *ClientBuild `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionStatus) Reset() {
@@ -172,6 +174,13 @@ func (x *SessionStatus) GetIdleNanoseconds() int64 {
 		return x.IdleNanoseconds
 	}
 	return 0
+}
+
+func (x *SessionStatus) GetBuild() *ClientBuild {
+	if x != nil {
+		return x.Build
+	}
+	return nil
 }
 
 type EvictSessionRequest struct {
@@ -342,30 +351,125 @@ func (x *ListLocksResponse) GetIsTruncated() bool {
 	return false
 }
 
+type FinalizeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeRequest) Reset() {
+	*x = FinalizeRequest{}
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeRequest) ProtoMessage() {}
+
+func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{7}
+}
+
+type FinalizeResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The control log had the version before the call.
+	WasFinal      bool `protobuf:"varint,2,opt,name=was_final,json=wasFinal,proto3" json:"was_final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeResponse) Reset() {
+	*x = FinalizeResponse{}
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeResponse) ProtoMessage() {}
+
+func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FinalizeResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FinalizeResponse) GetWasFinal() bool {
+	if x != nil {
+		return x.WasFinal
+	}
+	return false
+}
+
 var File_internal_pb_controlpb_admin_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"!internal/pb/controlpb/admin.proto\x12\fkivo.control\x1a\x1finternal/pb/controlpb/log.proto\x1a\x1dinternal/pb/metapb/lock.proto\"\x15\n" +
+	"!internal/pb/controlpb/admin.proto\x12\fkivo.control\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a\x1dinternal/pb/metapb/lock.proto\"\x15\n" +
 	"\x13ListSessionsRequest\"\x9c\x01\n" +
 	"\x14ListSessionsResponse\x127\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1b.kivo.control.SessionStatusR\bsessions\x12!\n" +
 	"\flast_session\x18\x02 \x01(\x04R\vlastSession\x12(\n" +
-	"\x10move_lock_holder\x18\x03 \x01(\x04R\x0emoveLockHolder\"o\n" +
+	"\x10move_lock_holder\x18\x03 \x01(\x04R\x0emoveLockHolder\"\xa0\x01\n" +
 	"\rSessionStatus\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.kivo.control.SessionRecordR\x06record\x12)\n" +
-	"\x10idle_nanoseconds\x18\x02 \x01(\x03R\x0fidleNanoseconds\"/\n" +
+	"\x10idle_nanoseconds\x18\x02 \x01(\x03R\x0fidleNanoseconds\x12/\n" +
+	"\x05build\x18\x03 \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"/\n" +
 	"\x13EvictSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\"\x16\n" +
 	"\x14EvictSessionResponse\"\x12\n" +
 	"\x10ListLocksRequest\"c\n" +
 	"\x11ListLocksResponse\x12+\n" +
 	"\x05locks\x18\x01 \x03(\v2\x15.kivo.meta.InodeLocksR\x05locks\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated2\x8a\x02\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\x11\n" +
+	"\x0fFinalizeRequest\"I\n" +
+	"\x10FinalizeResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1b\n" +
+	"\twas_final\x18\x02 \x01(\bR\bwasFinal2\xdc\x02\n" +
 	"\fSessionAdmin\x12U\n" +
 	"\fListSessions\x12!.kivo.control.ListSessionsRequest\x1a\".kivo.control.ListSessionsResponse\x12U\n" +
 	"\fEvictSession\x12!.kivo.control.EvictSessionRequest\x1a\".kivo.control.EvictSessionResponse\x12L\n" +
-	"\tListLocks\x12\x1e.kivo.control.ListLocksRequest\x1a\x1f.kivo.control.ListLocksResponseB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
+	"\tListLocks\x12\x1e.kivo.control.ListLocksRequest\x1a\x1f.kivo.control.ListLocksResponse\x12P\n" +
+	"\x0fFinalizeUpgrade\x12\x1d.kivo.control.FinalizeRequest\x1a\x1e.kivo.control.FinalizeResponseB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
 
 var (
 	file_internal_pb_controlpb_admin_proto_rawDescOnce sync.Once
@@ -379,7 +483,7 @@ func file_internal_pb_controlpb_admin_proto_rawDescGZIP() []byte {
 	return file_internal_pb_controlpb_admin_proto_rawDescData
 }
 
-var file_internal_pb_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_pb_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_controlpb_admin_proto_goTypes = []any{
 	(*ListSessionsRequest)(nil),  // 0: kivo.control.ListSessionsRequest
 	(*ListSessionsResponse)(nil), // 1: kivo.control.ListSessionsResponse
@@ -388,24 +492,30 @@ var file_internal_pb_controlpb_admin_proto_goTypes = []any{
 	(*EvictSessionResponse)(nil), // 4: kivo.control.EvictSessionResponse
 	(*ListLocksRequest)(nil),     // 5: kivo.control.ListLocksRequest
 	(*ListLocksResponse)(nil),    // 6: kivo.control.ListLocksResponse
-	(*SessionRecord)(nil),        // 7: kivo.control.SessionRecord
-	(*metapb.InodeLocks)(nil),    // 8: kivo.meta.InodeLocks
+	(*FinalizeRequest)(nil),      // 7: kivo.control.FinalizeRequest
+	(*FinalizeResponse)(nil),     // 8: kivo.control.FinalizeResponse
+	(*SessionRecord)(nil),        // 9: kivo.control.SessionRecord
+	(*ClientBuild)(nil),          // 10: kivo.control.ClientBuild
+	(*metapb.InodeLocks)(nil),    // 11: kivo.meta.InodeLocks
 }
 var file_internal_pb_controlpb_admin_proto_depIdxs = []int32{
-	2, // 0: kivo.control.ListSessionsResponse.sessions:type_name -> kivo.control.SessionStatus
-	7, // 1: kivo.control.SessionStatus.record:type_name -> kivo.control.SessionRecord
-	8, // 2: kivo.control.ListLocksResponse.locks:type_name -> kivo.meta.InodeLocks
-	0, // 3: kivo.control.SessionAdmin.ListSessions:input_type -> kivo.control.ListSessionsRequest
-	3, // 4: kivo.control.SessionAdmin.EvictSession:input_type -> kivo.control.EvictSessionRequest
-	5, // 5: kivo.control.SessionAdmin.ListLocks:input_type -> kivo.control.ListLocksRequest
-	1, // 6: kivo.control.SessionAdmin.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	4, // 7: kivo.control.SessionAdmin.EvictSession:output_type -> kivo.control.EvictSessionResponse
-	6, // 8: kivo.control.SessionAdmin.ListLocks:output_type -> kivo.control.ListLocksResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2,  // 0: kivo.control.ListSessionsResponse.sessions:type_name -> kivo.control.SessionStatus
+	9,  // 1: kivo.control.SessionStatus.record:type_name -> kivo.control.SessionRecord
+	10, // 2: kivo.control.SessionStatus.build:type_name -> kivo.control.ClientBuild
+	11, // 3: kivo.control.ListLocksResponse.locks:type_name -> kivo.meta.InodeLocks
+	0,  // 4: kivo.control.SessionAdmin.ListSessions:input_type -> kivo.control.ListSessionsRequest
+	3,  // 5: kivo.control.SessionAdmin.EvictSession:input_type -> kivo.control.EvictSessionRequest
+	5,  // 6: kivo.control.SessionAdmin.ListLocks:input_type -> kivo.control.ListLocksRequest
+	7,  // 7: kivo.control.SessionAdmin.FinalizeUpgrade:input_type -> kivo.control.FinalizeRequest
+	1,  // 8: kivo.control.SessionAdmin.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	4,  // 9: kivo.control.SessionAdmin.EvictSession:output_type -> kivo.control.EvictSessionResponse
+	6,  // 10: kivo.control.SessionAdmin.ListLocks:output_type -> kivo.control.ListLocksResponse
+	8,  // 11: kivo.control.SessionAdmin.FinalizeUpgrade:output_type -> kivo.control.FinalizeResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_admin_proto_init() }
@@ -413,6 +523,7 @@ func file_internal_pb_controlpb_admin_proto_init() {
 	if File_internal_pb_controlpb_admin_proto != nil {
 		return
 	}
+	file_internal_pb_controlpb_control_proto_init()
 	file_internal_pb_controlpb_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -420,7 +531,7 @@ func file_internal_pb_controlpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_admin_proto_rawDesc), len(file_internal_pb_controlpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

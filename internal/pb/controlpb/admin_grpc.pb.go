@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	SessionAdmin_ListSessions_FullMethodName = "/kivo.control.SessionAdmin/ListSessions"
-	SessionAdmin_EvictSession_FullMethodName = "/kivo.control.SessionAdmin/EvictSession"
-	SessionAdmin_ListLocks_FullMethodName    = "/kivo.control.SessionAdmin/ListLocks"
+	SessionAdmin_ListSessions_FullMethodName    = "/kivo.control.SessionAdmin/ListSessions"
+	SessionAdmin_EvictSession_FullMethodName    = "/kivo.control.SessionAdmin/EvictSession"
+	SessionAdmin_ListLocks_FullMethodName       = "/kivo.control.SessionAdmin/ListLocks"
+	SessionAdmin_FinalizeUpgrade_FullMethodName = "/kivo.control.SessionAdmin/FinalizeUpgrade"
 )
 
 // SessionAdminClient is the client API for SessionAdmin service.
@@ -34,6 +35,9 @@ type SessionAdminClient interface {
 	// Returns when the session's locks have been given away, at most about one session term later.
 	EvictSession(ctx context.Context, in *EvictSessionRequest, opts ...grpc.CallOption) (*EvictSessionResponse, error)
 	ListLocks(ctx context.Context, in *ListLocksRequest, opts ...grpc.CallOption) (*ListLocksResponse, error)
+	// Raises the control log to the latest cluster version of any node. Fails with FAILED_PRECONDITION, and changes
+	// nothing, unless every node answers and supports that version. Shards, nodes and clients follow by themselves.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*FinalizeResponse, error)
 }
 
 type sessionAdminClient struct {
@@ -74,6 +78,16 @@ func (c *sessionAdminClient) ListLocks(ctx context.Context, in *ListLocksRequest
 	return out, nil
 }
 
+func (c *sessionAdminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*FinalizeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeResponse)
+	err := c.cc.Invoke(ctx, SessionAdmin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SessionAdminServer is the server API for SessionAdmin service.
 // All implementations must embed UnimplementedSessionAdminServer
 // for forward compatibility.
@@ -84,6 +98,9 @@ type SessionAdminServer interface {
 	// Returns when the session's locks have been given away, at most about one session term later.
 	EvictSession(context.Context, *EvictSessionRequest) (*EvictSessionResponse, error)
 	ListLocks(context.Context, *ListLocksRequest) (*ListLocksResponse, error)
+	// Raises the control log to the latest cluster version of any node. Fails with FAILED_PRECONDITION, and changes
+	// nothing, unless every node answers and supports that version. Shards, nodes and clients follow by themselves.
+	FinalizeUpgrade(context.Context, *FinalizeRequest) (*FinalizeResponse, error)
 	mustEmbedUnimplementedSessionAdminServer()
 }
 
@@ -102,6 +119,9 @@ func (UnimplementedSessionAdminServer) EvictSession(context.Context, *EvictSessi
 }
 func (UnimplementedSessionAdminServer) ListLocks(context.Context, *ListLocksRequest) (*ListLocksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListLocks not implemented")
+}
+func (UnimplementedSessionAdminServer) FinalizeUpgrade(context.Context, *FinalizeRequest) (*FinalizeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedSessionAdminServer) mustEmbedUnimplementedSessionAdminServer() {}
 func (UnimplementedSessionAdminServer) testEmbeddedByValue()                      {}
@@ -178,6 +198,24 @@ func _SessionAdmin_ListLocks_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _SessionAdmin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SessionAdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SessionAdmin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SessionAdminServer).FinalizeUpgrade(ctx, req.(*FinalizeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // SessionAdmin_ServiceDesc is the grpc.ServiceDesc for SessionAdmin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -196,6 +234,10 @@ var SessionAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListLocks",
 			Handler:    _SessionAdmin_ListLocks_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _SessionAdmin_FinalizeUpgrade_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -83,6 +83,60 @@ func (x *ClientIdentity) GetRegion() uint32 {
 	return 0
 }
 
+// ClientBuild describes a client's binary. It is never logged.
+type ClientBuild struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The latest volume.ClusterVersion that the client knows.
+	SupportedVersion uint32 `protobuf:"varint,2,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ClientBuild) Reset() {
+	*x = ClientBuild{}
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientBuild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientBuild) ProtoMessage() {}
+
+func (x *ClientBuild) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientBuild.ProtoReflect.Descriptor instead.
+func (*ClientBuild) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClientBuild) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *ClientBuild) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
 type OpenSessionRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
@@ -96,13 +150,15 @@ type OpenSessionRequest struct {
 	Position *metapb.HistoryPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	// The client has no lock to reclaim. If a shard is stopped, the session then opens with unfenced_predecessors.
 	AcceptsUnfencedPredecessors bool `protobuf:"varint,10,opt,name=accepts_unfenced_predecessors,json=acceptsUnfencedPredecessors,proto3" json:"accepts_unfenced_predecessors,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Absent for a client of version 3.
+	Build         *ClientBuild `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +170,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +183,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OpenSessionRequest) GetProtocolVersion() uint32 {
@@ -179,6 +235,13 @@ func (x *OpenSessionRequest) GetAcceptsUnfencedPredecessors() bool {
 	return false
 }
 
+func (x *OpenSessionRequest) GetBuild() *ClientBuild {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
 // OpenSessionResponse starts a session term, counted from when the request was sent.
 type OpenSessionResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -190,13 +253,15 @@ type OpenSessionResponse struct {
 	WasPreviousEvicted bool `protobuf:"varint,4,opt,name=was_previous_evicted,json=wasPreviousEvicted,proto3" json:"was_previous_evicted,omitempty"`
 	// The client's earlier sessions. It must use no shard before it has fenced them there.
 	UnfencedPredecessors []*metapb.SessionToken `protobuf:"bytes,10,rep,name=unfenced_predecessors,json=unfencedPredecessors,proto3" json:"unfenced_predecessors,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The active cluster version, or 0 if it is below 4 or unknown.
+	ActiveVersion uint32 `protobuf:"varint,11,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenSessionResponse) Reset() {
 	*x = OpenSessionResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +273,7 @@ func (x *OpenSessionResponse) String() string {
 func (*OpenSessionResponse) ProtoMessage() {}
 
 func (x *OpenSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +286,7 @@ func (x *OpenSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionResponse.ProtoReflect.Descriptor instead.
 func (*OpenSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenSessionResponse) GetToken() *metapb.SessionToken {
@@ -259,6 +324,13 @@ func (x *OpenSessionResponse) GetUnfencedPredecessors() []*metapb.SessionToken {
 	return nil
 }
 
+func (x *OpenSessionResponse) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
 type FenceSessionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tokens        []*metapb.SessionToken `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -269,7 +341,7 @@ type FenceSessionsRequest struct {
 
 func (x *FenceSessionsRequest) Reset() {
 	*x = FenceSessionsRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +353,7 @@ func (x *FenceSessionsRequest) String() string {
 func (*FenceSessionsRequest) ProtoMessage() {}
 
 func (x *FenceSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +366,7 @@ func (x *FenceSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceSessionsRequest.ProtoReflect.Descriptor instead.
 func (*FenceSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FenceSessionsRequest) GetTokens() []*metapb.SessionToken {
@@ -319,7 +391,7 @@ type FenceSessionsResponse struct {
 
 func (x *FenceSessionsResponse) Reset() {
 	*x = FenceSessionsResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +403,7 @@ func (x *FenceSessionsResponse) String() string {
 func (*FenceSessionsResponse) ProtoMessage() {}
 
 func (x *FenceSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +416,7 @@ func (x *FenceSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceSessionsResponse.ProtoReflect.Descriptor instead.
 func (*FenceSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 type RenewSessionRequest struct {
@@ -352,13 +424,15 @@ type RenewSessionRequest struct {
 	Token             *metapb.SessionToken   `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	ClusterMapVersion uint64                 `protobuf:"varint,2,opt,name=cluster_map_version,json=clusterMapVersion,proto3" json:"cluster_map_version,omitempty"`
 	Report            *OpenInodeReport       `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in OpenSessionRequest.
+	Build         *ClientBuild `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewSessionRequest) Reset() {
 	*x = RenewSessionRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +444,7 @@ func (x *RenewSessionRequest) String() string {
 func (*RenewSessionRequest) ProtoMessage() {}
 
 func (x *RenewSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +457,7 @@ func (x *RenewSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionRequest.ProtoReflect.Descriptor instead.
 func (*RenewSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RenewSessionRequest) GetToken() *metapb.SessionToken {
@@ -407,6 +481,13 @@ func (x *RenewSessionRequest) GetReport() *OpenInodeReport {
 	return nil
 }
 
+func (x *RenewSessionRequest) GetBuild() *ClientBuild {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
 // OpenInodeReport lists the open inodes that may be unlinked. The client lists
 // them after it has learned of the round.
 type OpenInodeReport struct {
@@ -421,7 +502,7 @@ type OpenInodeReport struct {
 
 func (x *OpenInodeReport) Reset() {
 	*x = OpenInodeReport{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +514,7 @@ func (x *OpenInodeReport) String() string {
 func (*OpenInodeReport) ProtoMessage() {}
 
 func (x *OpenInodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +527,7 @@ func (x *OpenInodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenInodeReport.ProtoReflect.Descriptor instead.
 func (*OpenInodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenInodeReport) GetRound() uint64 {
@@ -478,13 +559,15 @@ type RenewSessionResponse struct {
 	// The collection round that awaits the session's report, or 0.
 	CollectionRound uint64                  `protobuf:"fixed64,2,opt,name=collection_round,json=collectionRound,proto3" json:"collection_round,omitempty"`
 	Position        *metapb.HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in OpenSessionResponse.
+	ActiveVersion uint32 `protobuf:"varint,4,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewSessionResponse) Reset() {
 	*x = RenewSessionResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +579,7 @@ func (x *RenewSessionResponse) String() string {
 func (*RenewSessionResponse) ProtoMessage() {}
 
 func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +592,7 @@ func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionResponse.ProtoReflect.Descriptor instead.
 func (*RenewSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RenewSessionResponse) GetClusterMap() *clusterpb.ClusterMap {
@@ -533,6 +616,13 @@ func (x *RenewSessionResponse) GetPosition() *metapb.HistoryPosition {
 	return nil
 }
 
+func (x *RenewSessionResponse) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
 type CandidateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Round         uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -543,7 +633,7 @@ type CandidateRequest struct {
 
 func (x *CandidateRequest) Reset() {
 	*x = CandidateRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +645,7 @@ func (x *CandidateRequest) String() string {
 func (*CandidateRequest) ProtoMessage() {}
 
 func (x *CandidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +658,7 @@ func (x *CandidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidateRequest.ProtoReflect.Descriptor instead.
 func (*CandidateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CandidateRequest) GetRound() uint64 {
@@ -599,7 +689,7 @@ type CandidatePage struct {
 
 func (x *CandidatePage) Reset() {
 	*x = CandidatePage{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +701,7 @@ func (x *CandidatePage) String() string {
 func (*CandidatePage) ProtoMessage() {}
 
 func (x *CandidatePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +714,7 @@ func (x *CandidatePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidatePage.ProtoReflect.Descriptor instead.
 func (*CandidatePage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CandidatePage) GetInodeDeltas() []uint64 {
@@ -657,7 +747,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +759,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +772,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CloseSessionRequest) GetToken() *metapb.SessionToken {
@@ -700,7 +790,7 @@ type CloseSessionResponse struct {
 
 func (x *CloseSessionResponse) Reset() {
 	*x = CloseSessionResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +802,7 @@ func (x *CloseSessionResponse) String() string {
 func (*CloseSessionResponse) ProtoMessage() {}
 
 func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +815,7 @@ func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionResponse.ProtoReflect.Descriptor instead.
 func (*CloseSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 type AllocateInodeRangeRequest struct {
@@ -737,7 +827,7 @@ type AllocateInodeRangeRequest struct {
 
 func (x *AllocateInodeRangeRequest) Reset() {
 	*x = AllocateInodeRangeRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +839,7 @@ func (x *AllocateInodeRangeRequest) String() string {
 func (*AllocateInodeRangeRequest) ProtoMessage() {}
 
 func (x *AllocateInodeRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +852,7 @@ func (x *AllocateInodeRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateInodeRangeRequest.ProtoReflect.Descriptor instead.
 func (*AllocateInodeRangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AllocateInodeRangeRequest) GetToken() *metapb.SessionToken {
@@ -781,7 +871,7 @@ type AllocateInodeRangeResponse struct {
 
 func (x *AllocateInodeRangeResponse) Reset() {
 	*x = AllocateInodeRangeResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +883,7 @@ func (x *AllocateInodeRangeResponse) String() string {
 func (*AllocateInodeRangeResponse) ProtoMessage() {}
 
 func (x *AllocateInodeRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +896,7 @@ func (x *AllocateInodeRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateInodeRangeResponse.ProtoReflect.Descriptor instead.
 func (*AllocateInodeRangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AllocateInodeRangeResponse) GetInodeRange() uint32 {
@@ -828,7 +918,7 @@ type MoveLockRequest struct {
 
 func (x *MoveLockRequest) Reset() {
 	*x = MoveLockRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +930,7 @@ func (x *MoveLockRequest) String() string {
 func (*MoveLockRequest) ProtoMessage() {}
 
 func (x *MoveLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +943,7 @@ func (x *MoveLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLockRequest.ProtoReflect.Descriptor instead.
 func (*MoveLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveLockRequest) GetToken() *metapb.SessionToken {
@@ -880,7 +970,7 @@ type MoveLockResponse struct {
 
 func (x *MoveLockResponse) Reset() {
 	*x = MoveLockResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +982,7 @@ func (x *MoveLockResponse) String() string {
 func (*MoveLockResponse) ProtoMessage() {}
 
 func (x *MoveLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +995,7 @@ func (x *MoveLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLockResponse.ProtoReflect.Descriptor instead.
 func (*MoveLockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveLockResponse) GetIsHeld() bool {
@@ -924,7 +1014,10 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\thost_name\x18\x01 \x01(\fR\bhostName\x12\x1d\n" +
 	"\n" +
 	"mount_name\x18\x02 \x01(\fR\tmountName\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\rR\x06region\"\xec\x02\n" +
+	"\x06region\x18\x03 \x01(\rR\x06region\"T\n" +
+	"\vClientBuild\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\fR\aversion\x12+\n" +
+	"\x11supported_version\x18\x02 \x01(\rR\x10supportedVersion\"\x9d\x03\n" +
 	"\x12OpenSessionRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x123\n" +
@@ -933,7 +1026,8 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x126\n" +
 	"\bposition\x18\x06 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12B\n" +
 	"\x1daccepts_unfenced_predecessors\x18\n" +
-	" \x01(\bR\x1bacceptsUnfencedPredecessors\"\xa0\x02\n" +
+	" \x01(\bR\x1bacceptsUnfencedPredecessors\x12/\n" +
+	"\x05build\x18\v \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"\xc7\x02\n" +
 	"\x13OpenSessionResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x1f\n" +
 	"\vinode_range\x18\x02 \x01(\rR\n" +
@@ -942,24 +1036,27 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"clusterMap\x120\n" +
 	"\x14was_previous_evicted\x18\x04 \x01(\bR\x12wasPreviousEvicted\x12L\n" +
 	"\x15unfenced_predecessors\x18\n" +
-	" \x03(\v2\x17.kivo.meta.SessionTokenR\x14unfencedPredecessors\"]\n" +
+	" \x03(\v2\x17.kivo.meta.SessionTokenR\x14unfencedPredecessors\x12%\n" +
+	"\x0eactive_version\x18\v \x01(\rR\ractiveVersion\"]\n" +
 	"\x14FenceSessionsRequest\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.kivo.meta.SessionTokenR\x06tokens\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x17\n" +
-	"\x15FenceSessionsResponse\"\xab\x01\n" +
+	"\x15FenceSessionsResponse\"\xdc\x01\n" +
 	"\x13RenewSessionRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12.\n" +
 	"\x13cluster_map_version\x18\x02 \x01(\x04R\x11clusterMapVersion\x125\n" +
-	"\x06report\x18\x03 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\"Z\n" +
+	"\x06report\x18\x03 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\x12/\n" +
+	"\x05build\x18\x04 \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"Z\n" +
 	"\x0fOpenInodeReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06inodes\x18\x02 \x03(\x06R\x06inodes\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xb4\x01\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xdb\x01\n" +
 	"\x14RenewSessionResponse\x129\n" +
 	"\vcluster_map\x18\x01 \x01(\v2\x18.kivo.cluster.ClusterMapR\n" +
 	"clusterMap\x12)\n" +
 	"\x10collection_round\x18\x02 \x01(\x06R\x0fcollectionRound\x126\n" +
-	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"G\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12%\n" +
+	"\x0eactive_version\x18\x04 \x01(\rR\ractiveVersion\"G\n" +
 	"\x10CandidateRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1d\n" +
 	"\n" +
@@ -1003,64 +1100,67 @@ func file_internal_pb_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_pb_controlpb_control_proto_rawDescData
 }
 
-var file_internal_pb_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_pb_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_pb_controlpb_control_proto_goTypes = []any{
 	(*ClientIdentity)(nil),             // 0: kivo.control.ClientIdentity
-	(*OpenSessionRequest)(nil),         // 1: kivo.control.OpenSessionRequest
-	(*OpenSessionResponse)(nil),        // 2: kivo.control.OpenSessionResponse
-	(*FenceSessionsRequest)(nil),       // 3: kivo.control.FenceSessionsRequest
-	(*FenceSessionsResponse)(nil),      // 4: kivo.control.FenceSessionsResponse
-	(*RenewSessionRequest)(nil),        // 5: kivo.control.RenewSessionRequest
-	(*OpenInodeReport)(nil),            // 6: kivo.control.OpenInodeReport
-	(*RenewSessionResponse)(nil),       // 7: kivo.control.RenewSessionResponse
-	(*CandidateRequest)(nil),           // 8: kivo.control.CandidateRequest
-	(*CandidatePage)(nil),              // 9: kivo.control.CandidatePage
-	(*CloseSessionRequest)(nil),        // 10: kivo.control.CloseSessionRequest
-	(*CloseSessionResponse)(nil),       // 11: kivo.control.CloseSessionResponse
-	(*AllocateInodeRangeRequest)(nil),  // 12: kivo.control.AllocateInodeRangeRequest
-	(*AllocateInodeRangeResponse)(nil), // 13: kivo.control.AllocateInodeRangeResponse
-	(*MoveLockRequest)(nil),            // 14: kivo.control.MoveLockRequest
-	(*MoveLockResponse)(nil),           // 15: kivo.control.MoveLockResponse
-	(*metapb.SessionToken)(nil),        // 16: kivo.meta.SessionToken
-	(*metapb.HistoryPosition)(nil),     // 17: kivo.meta.HistoryPosition
-	(*clusterpb.ClusterMap)(nil),       // 18: kivo.cluster.ClusterMap
+	(*ClientBuild)(nil),                // 1: kivo.control.ClientBuild
+	(*OpenSessionRequest)(nil),         // 2: kivo.control.OpenSessionRequest
+	(*OpenSessionResponse)(nil),        // 3: kivo.control.OpenSessionResponse
+	(*FenceSessionsRequest)(nil),       // 4: kivo.control.FenceSessionsRequest
+	(*FenceSessionsResponse)(nil),      // 5: kivo.control.FenceSessionsResponse
+	(*RenewSessionRequest)(nil),        // 6: kivo.control.RenewSessionRequest
+	(*OpenInodeReport)(nil),            // 7: kivo.control.OpenInodeReport
+	(*RenewSessionResponse)(nil),       // 8: kivo.control.RenewSessionResponse
+	(*CandidateRequest)(nil),           // 9: kivo.control.CandidateRequest
+	(*CandidatePage)(nil),              // 10: kivo.control.CandidatePage
+	(*CloseSessionRequest)(nil),        // 11: kivo.control.CloseSessionRequest
+	(*CloseSessionResponse)(nil),       // 12: kivo.control.CloseSessionResponse
+	(*AllocateInodeRangeRequest)(nil),  // 13: kivo.control.AllocateInodeRangeRequest
+	(*AllocateInodeRangeResponse)(nil), // 14: kivo.control.AllocateInodeRangeResponse
+	(*MoveLockRequest)(nil),            // 15: kivo.control.MoveLockRequest
+	(*MoveLockResponse)(nil),           // 16: kivo.control.MoveLockResponse
+	(*metapb.SessionToken)(nil),        // 17: kivo.meta.SessionToken
+	(*metapb.HistoryPosition)(nil),     // 18: kivo.meta.HistoryPosition
+	(*clusterpb.ClusterMap)(nil),       // 19: kivo.cluster.ClusterMap
 }
 var file_internal_pb_controlpb_control_proto_depIdxs = []int32{
 	0,  // 0: kivo.control.OpenSessionRequest.client:type_name -> kivo.control.ClientIdentity
-	16, // 1: kivo.control.OpenSessionRequest.previous:type_name -> kivo.meta.SessionToken
-	17, // 2: kivo.control.OpenSessionRequest.position:type_name -> kivo.meta.HistoryPosition
-	16, // 3: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
-	18, // 4: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	16, // 5: kivo.control.OpenSessionResponse.unfenced_predecessors:type_name -> kivo.meta.SessionToken
-	16, // 6: kivo.control.FenceSessionsRequest.tokens:type_name -> kivo.meta.SessionToken
-	16, // 7: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
-	6,  // 8: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
-	18, // 9: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	17, // 10: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
-	16, // 11: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
-	16, // 12: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
-	16, // 13: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
-	1,  // 14: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
-	5,  // 15: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
-	8,  // 16: kivo.control.Control.ListCandidates:input_type -> kivo.control.CandidateRequest
-	10, // 17: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
-	3,  // 18: kivo.control.Control.FenceSessions:input_type -> kivo.control.FenceSessionsRequest
-	12, // 19: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
-	14, // 20: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
-	14, // 21: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
-	2,  // 22: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
-	7,  // 23: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
-	9,  // 24: kivo.control.Control.ListCandidates:output_type -> kivo.control.CandidatePage
-	11, // 25: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
-	4,  // 26: kivo.control.Control.FenceSessions:output_type -> kivo.control.FenceSessionsResponse
-	13, // 27: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
-	15, // 28: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
-	15, // 29: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 1: kivo.control.OpenSessionRequest.previous:type_name -> kivo.meta.SessionToken
+	18, // 2: kivo.control.OpenSessionRequest.position:type_name -> kivo.meta.HistoryPosition
+	1,  // 3: kivo.control.OpenSessionRequest.build:type_name -> kivo.control.ClientBuild
+	17, // 4: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
+	19, // 5: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	17, // 6: kivo.control.OpenSessionResponse.unfenced_predecessors:type_name -> kivo.meta.SessionToken
+	17, // 7: kivo.control.FenceSessionsRequest.tokens:type_name -> kivo.meta.SessionToken
+	17, // 8: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
+	7,  // 9: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
+	1,  // 10: kivo.control.RenewSessionRequest.build:type_name -> kivo.control.ClientBuild
+	19, // 11: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	18, // 12: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
+	17, // 13: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
+	17, // 14: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
+	17, // 15: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
+	2,  // 16: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
+	6,  // 17: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
+	9,  // 18: kivo.control.Control.ListCandidates:input_type -> kivo.control.CandidateRequest
+	11, // 19: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
+	4,  // 20: kivo.control.Control.FenceSessions:input_type -> kivo.control.FenceSessionsRequest
+	13, // 21: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
+	15, // 22: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
+	15, // 23: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
+	3,  // 24: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
+	8,  // 25: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
+	10, // 26: kivo.control.Control.ListCandidates:output_type -> kivo.control.CandidatePage
+	12, // 27: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
+	5,  // 28: kivo.control.Control.FenceSessions:output_type -> kivo.control.FenceSessionsResponse
+	14, // 29: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
+	16, // 30: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
+	16, // 31: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
+	24, // [24:32] is the sub-list for method output_type
+	16, // [16:24] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_control_proto_init() }
@@ -1074,7 +1174,7 @@ func file_internal_pb_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_control_proto_rawDesc), len(file_internal_pb_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -158,6 +158,7 @@ type Command struct {
 	//	*Command_ClusterMap
 	//	*Command_Forget
 	//	*Command_Renew
+	//	*Command_ActivateVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -322,6 +323,15 @@ func (x *Command) GetRenew() *RenewCommand {
 	return nil
 }
 
+func (x *Command) GetActivateVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ActivateVersion); ok {
+			return x.ActivateVersion
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -376,6 +386,11 @@ type Command_Renew struct {
 	Renew *RenewCommand `protobuf:"bytes,20,opt,name=renew,proto3,oneof"`
 }
 
+type Command_ActivateVersion struct {
+	// States that every shard has this cluster version. Since cluster version 4.
+	ActivateVersion uint32 `protobuf:"varint,21,opt,name=activate_version,json=activateVersion,proto3,oneof"`
+}
+
 func (*Command_InitializeTokenKey) isCommand_Kind() {}
 
 func (*Command_Open) isCommand_Kind() {}
@@ -399,6 +414,8 @@ func (*Command_ClusterMap) isCommand_Kind() {}
 func (*Command_Forget) isCommand_Kind() {}
 
 func (*Command_Renew) isCommand_Kind() {}
+
+func (*Command_ActivateVersion) isCommand_Kind() {}
 
 // OpenCommand opens a session, unless the previous one still exists. That one is then ended.
 type OpenCommand struct {
@@ -697,8 +714,11 @@ type CommandResult struct {
 	IsFenceStalled bool `protobuf:"varint,12,opt,name=is_fence_stalled,json=isFenceStalled,proto3" json:"is_fence_stalled,omitempty"`
 	// The chain of the opened session's predecessors that are not removed yet.
 	UnfencedPredecessors []uint64 `protobuf:"varint,13,rep,packed,name=unfenced_predecessors,json=unfencedPredecessors,proto3" json:"unfenced_predecessors,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The fields of ControlState after the command. A build of version 3 sets neither.
+	ClusterVersion uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ActiveVersion  uint32 `protobuf:"varint,15,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -799,6 +819,20 @@ func (x *CommandResult) GetUnfencedPredecessors() []uint64 {
 		return x.UnfencedPredecessors
 	}
 	return nil
+}
+
+func (x *CommandResult) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *CommandResult) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
 }
 
 // Epoch is the commands of one Raft term. A restore makes terms and indexes repeat, but not the ID.
@@ -923,7 +957,9 @@ type ControlState struct {
 	// The sessions that expired and were removed, and whose clients may still return with open files. Since cluster version 2.
 	DepartedSessions []uint64 `protobuf:"varint,8,rep,packed,name=departed_sessions,json=departedSessions,proto3" json:"departed_sessions,omitempty"`
 	// The current epoch.
-	Epoch         *Epoch `protobuf:"bytes,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch *Epoch `protobuf:"bytes,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The cluster version that every shard has too, or 0 below version 4.
+	ActiveVersion uint32 `protobuf:"varint,10,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1055,13 @@ func (x *ControlState) GetEpoch() *Epoch {
 		return x.Epoch
 	}
 	return nil
+}
+
+func (x *ControlState) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
 }
 
 type SessionRecord struct {
@@ -1147,7 +1190,7 @@ var File_internal_pb_controlpb_log_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\x1a!internal/pb/metapb/metadata.proto\"\xcc\x05\n" +
+	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\x1a!internal/pb/metapb/metadata.proto\"\xf9\x05\n" +
 	"\aCommand\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12\x19\n" +
 	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x122\n" +
@@ -1165,7 +1208,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	" \x01(\v2\x18.kivo.cluster.ClusterMapH\x00R\n" +
 	"clusterMap\x125\n" +
 	"\x06forget\x18\v \x01(\v2\x1b.kivo.control.ForgetCommandH\x00R\x06forget\x122\n" +
-	"\x05renew\x18\x14 \x01(\v2\x1a.kivo.control.RenewCommandH\x00R\x05renewB\x06\n" +
+	"\x05renew\x18\x14 \x01(\v2\x1a.kivo.control.RenewCommandH\x00R\x05renew\x12+\n" +
+	"\x10activate_version\x18\x15 \x01(\rH\x00R\x0factivateVersionB\x06\n" +
 	"\x04kind\"\xeb\x01\n" +
 	"\vOpenCommand\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x124\n" +
@@ -1186,7 +1230,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
 	"MoveTicket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xbc\x03\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\x8c\x04\n" +
 	"\rCommandResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.kivo.control.OutcomeR\aoutcome\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12\x18\n" +
@@ -1198,14 +1242,16 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\bposition\x18\a \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12/\n" +
 	"\ahistory\x18\b \x01(\v2\x15.kivo.control.HistoryR\ahistory\x12(\n" +
 	"\x10is_fence_stalled\x18\f \x01(\bR\x0eisFenceStalled\x123\n" +
-	"\x15unfenced_predecessors\x18\r \x03(\x04R\x14unfencedPredecessors\"J\n" +
+	"\x15unfenced_predecessors\x18\r \x03(\x04R\x14unfencedPredecessors\x12'\n" +
+	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x0eactive_version\x18\x0f \x01(\rR\ractiveVersion\"J\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\"6\n" +
 	"\aHistory\x12+\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x13.kivo.control.EpochR\x06epochs\"\x84\x03\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x13.kivo.control.EpochR\x06epochs\"\xab\x03\n" +
 	"\fControlState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12!\n" +
@@ -1216,7 +1262,9 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x10evicted_sessions\x18\x06 \x03(\x04R\x0fevictedSessions\x12'\n" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12+\n" +
 	"\x11departed_sessions\x18\b \x03(\x04R\x10departedSessions\x12)\n" +
-	"\x05epoch\x18\t \x01(\v2\x13.kivo.control.EpochR\x05epoch\"\xe2\x01\n" +
+	"\x05epoch\x18\t \x01(\v2\x13.kivo.control.EpochR\x05epoch\x12%\n" +
+	"\x0eactive_version\x18\n" +
+	" \x01(\rR\ractiveVersion\"\xe2\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.kivo.control.SessionStateR\x05state\x123\n" +
@@ -1316,6 +1364,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 		(*Command_ClusterMap)(nil),
 		(*Command_Forget)(nil),
 		(*Command_Renew)(nil),
+		(*Command_ActivateVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -133,7 +133,13 @@ func (m *Command_ClusterMap) CloneVT() isCommand_Kind {
 		return (*Command_ClusterMap)(nil)
 	}
 	r := new(Command_ClusterMap)
-	r.ClusterMap = m.ClusterMap.CloneVT()
+	if rhs := m.ClusterMap; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
+			r.ClusterMap = vtpb.CloneVT()
+		} else {
+			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
+		}
+	}
 	return r
 }
 
@@ -152,6 +158,15 @@ func (m *Command_Renew) CloneVT() isCommand_Kind {
 	}
 	r := new(Command_Renew)
 	r.Renew = m.Renew.CloneVT()
+	return r
+}
+
+func (m *Command_ActivateVersion) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_ActivateVersion)(nil)
+	}
+	r := new(Command_ActivateVersion)
+	r.ActivateVersion = m.ActivateVersion
 	return r
 }
 
@@ -272,6 +287,8 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.Position = m.Position.CloneVT()
 	r.History = m.History.CloneVT()
 	r.IsFenceStalled = m.IsFenceStalled
+	r.ClusterVersion = m.ClusterVersion
+	r.ActiveVersion = m.ActiveVersion
 	if rhs := m.TokenKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -345,6 +362,7 @@ func (m *ControlState) CloneVT() *ControlState {
 	r.LastInodeRange = m.LastInodeRange
 	r.ClusterVersion = m.ClusterVersion
 	r.Epoch = m.Epoch.CloneVT()
+	r.ActiveVersion = m.ActiveVersion
 	if rhs := m.TokenKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -646,12 +664,24 @@ func (m *Command_ClusterMap) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.ClusterMap != nil {
-		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ClusterMap)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x52
 	} else {
@@ -709,6 +739,20 @@ func (m *Command_Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ActivateVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ActivateVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivateVersion))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xa8
 	return len(dAtA) - i, nil
 }
 func (m *OpenCommand) MarshalVT() (dAtA []byte, err error) {
@@ -1027,6 +1071,16 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ActiveVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.UnfencedPredecessors) > 0 {
 		var pksize2 int
 		for _, num := range m.UnfencedPredecessors {
@@ -1245,6 +1299,11 @@ func (m *ControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ActiveVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Epoch != nil {
 		size, err := m.Epoch.MarshalToSizedBufferVT(dAtA[:i])
@@ -1587,7 +1646,13 @@ func (m *Command_ClusterMap) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ClusterMap != nil {
-		l = m.ClusterMap.SizeVT()
+		if size, ok := interface{}(m.ClusterMap).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ClusterMap)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -1620,6 +1685,15 @@ func (m *Command_Renew) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Command_ActivateVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ActivateVersion))
 	return n
 }
 func (m *OpenCommand) SizeVT() (n int) {
@@ -1765,6 +1839,12 @@ func (m *CommandResult) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if m.ActiveVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1849,6 +1929,9 @@ func (m *ControlState) SizeVT() (n int) {
 	if m.Epoch != nil {
 		l = m.Epoch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ActiveVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2262,13 +2345,29 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ClusterMap); ok {
-				if err := oneof.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.ClusterMap).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ClusterMap); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &clusterpb.ClusterMap{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_ClusterMap{ClusterMap: v}
 			}
@@ -2384,6 +2483,26 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &Command_Renew{Renew: v}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActivateVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_ActivateVersion{ActivateVersion: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3462,6 +3581,44 @@ func (m *CommandResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnfencedPredecessors", wireType)
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)
+			}
+			m.ActiveVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4053,6 +4210,25 @@ func (m *ControlState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)
+			}
+			m.ActiveVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

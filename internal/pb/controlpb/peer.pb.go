@@ -23,10 +23,12 @@ const (
 )
 
 type Renewal struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Session       uint64                  `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Report        *OpenInodeReport        `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
-	Position      *metapb.HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState  `protogen:"open.v1"`
+	Session  uint64                  `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Report   *OpenInodeReport        `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	Position *metapb.HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// Absent if the relaying node has a build of version 3.
+	Build         *ClientBuild `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +84,13 @@ func (x *Renewal) GetPosition() *metapb.HistoryPosition {
 	return nil
 }
 
+func (x *Renewal) GetBuild() *ClientBuild {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
 type RenewalBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Renewals      []*Renewal             `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
@@ -131,6 +140,7 @@ type RenewalResult struct {
 	IsRenewed       bool                    `protobuf:"varint,1,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`
 	CollectionRound uint64                  `protobuf:"fixed64,2,opt,name=collection_round,json=collectionRound,proto3" json:"collection_round,omitempty"`
 	Position        *metapb.HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	ActiveVersion   uint32                  `protobuf:"varint,4,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -184,6 +194,13 @@ func (x *RenewalResult) GetPosition() *metapb.HistoryPosition {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *RenewalResult) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
 }
 
 type RenewalBatchResult struct {
@@ -364,22 +381,113 @@ func (x *CollectResponse) GetInodes() []uint64 {
 	return nil
 }
 
+type NodeVersionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeVersionRequest) Reset() {
+	*x = NodeVersionRequest{}
+	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeVersionRequest) ProtoMessage() {}
+
+func (x *NodeVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeVersionRequest.ProtoReflect.Descriptor instead.
+func (*NodeVersionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_peer_proto_rawDescGZIP(), []int{7}
+}
+
+type NodeVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest volume.ClusterVersion of the node's build.
+	SupportedVersion uint32 `protobuf:"varint,1,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	MapVersion       uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *NodeVersion) Reset() {
+	*x = NodeVersion{}
+	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeVersion) ProtoMessage() {}
+
+func (x *NodeVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
+func (*NodeVersion) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NodeVersion) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *NodeVersion) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 var File_internal_pb_controlpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\n" +
-	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a!internal/pb/metapb/metadata.proto\"\x92\x01\n" +
+	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a!internal/pb/metapb/metadata.proto\"\xc3\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\x126\n" +
-	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"A\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12/\n" +
+	"\x05build\x18\x04 \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"A\n" +
 	"\fRenewalBatch\x121\n" +
-	"\brenewals\x18\x01 \x03(\v2\x15.kivo.control.RenewalR\brenewals\"\x91\x01\n" +
+	"\brenewals\x18\x01 \x03(\v2\x15.kivo.control.RenewalR\brenewals\"\xb8\x01\n" +
 	"\rRenewalResult\x12\x1d\n" +
 	"\n" +
 	"is_renewed\x18\x01 \x01(\bR\tisRenewed\x12)\n" +
 	"\x10collection_round\x18\x02 \x01(\x06R\x0fcollectionRound\x126\n" +
-	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"K\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12%\n" +
+	"\x0eactive_version\x18\x04 \x01(\rR\ractiveVersion\"K\n" +
 	"\x12RenewalBatchResult\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.kivo.control.RenewalResultR\aresults\"$\n" +
 	"\fShardRequest\x12\x14\n" +
@@ -389,14 +497,20 @@ const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"candidates\x18\x01 \x03(\x06R\n" +
 	"candidates\")\n" +
 	"\x0fCollectResponse\x12\x16\n" +
-	"\x06inodes\x18\x01 \x03(\x06R\x06inodes2\xe2\x03\n" +
+	"\x06inodes\x18\x01 \x03(\x06R\x06inodes\"\x14\n" +
+	"\x12NodeVersionRequest\"[\n" +
+	"\vNodeVersion\x12+\n" +
+	"\x11supported_version\x18\x01 \x01(\rR\x10supportedVersion\x12\x1f\n" +
+	"\vmap_version\x18\x02 \x01(\x04R\n" +
+	"mapVersion2\xb1\x04\n" +
 	"\vControlPeer\x12=\n" +
 	"\aExecute\x12\x15.kivo.control.Command\x1a\x1b.kivo.control.CommandResult\x12M\n" +
 	"\rRenewSessions\x12\x1a.kivo.control.RenewalBatch\x1a .kivo.control.RenewalBatchResult\x12P\n" +
 	"\x11CollectOpenInodes\x12\x1c.kivo.control.CollectRequest\x1a\x1d.kivo.control.CollectResponse\x12M\n" +
 	"\x0eListCandidates\x12\x1e.kivo.control.CandidateRequest\x1a\x1b.kivo.control.CandidatePage\x12U\n" +
 	"\fListSessions\x12!.kivo.control.ListSessionsRequest\x1a\".kivo.control.ListSessionsResponse\x12M\n" +
-	"\x0eListShardLocks\x12\x1a.kivo.control.ShardRequest\x1a\x1f.kivo.control.ListLocksResponseB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
+	"\x0eListShardLocks\x12\x1a.kivo.control.ShardRequest\x1a\x1f.kivo.control.ListLocksResponse\x12M\n" +
+	"\x0eGetNodeVersion\x12 .kivo.control.NodeVersionRequest\x1a\x19.kivo.control.NodeVersionB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
 
 var (
 	file_internal_pb_controlpb_peer_proto_rawDescOnce sync.Once
@@ -410,7 +524,7 @@ func file_internal_pb_controlpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_pb_controlpb_peer_proto_rawDescData
 }
 
-var file_internal_pb_controlpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_pb_controlpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_controlpb_peer_proto_goTypes = []any{
 	(*Renewal)(nil),                // 0: kivo.control.Renewal
 	(*RenewalBatch)(nil),           // 1: kivo.control.RenewalBatch
@@ -419,39 +533,45 @@ var file_internal_pb_controlpb_peer_proto_goTypes = []any{
 	(*ShardRequest)(nil),           // 4: kivo.control.ShardRequest
 	(*CollectRequest)(nil),         // 5: kivo.control.CollectRequest
 	(*CollectResponse)(nil),        // 6: kivo.control.CollectResponse
-	(*OpenInodeReport)(nil),        // 7: kivo.control.OpenInodeReport
-	(*metapb.HistoryPosition)(nil), // 8: kivo.meta.HistoryPosition
-	(*Command)(nil),                // 9: kivo.control.Command
-	(*CandidateRequest)(nil),       // 10: kivo.control.CandidateRequest
-	(*ListSessionsRequest)(nil),    // 11: kivo.control.ListSessionsRequest
-	(*CommandResult)(nil),          // 12: kivo.control.CommandResult
-	(*CandidatePage)(nil),          // 13: kivo.control.CandidatePage
-	(*ListSessionsResponse)(nil),   // 14: kivo.control.ListSessionsResponse
-	(*ListLocksResponse)(nil),      // 15: kivo.control.ListLocksResponse
+	(*NodeVersionRequest)(nil),     // 7: kivo.control.NodeVersionRequest
+	(*NodeVersion)(nil),            // 8: kivo.control.NodeVersion
+	(*OpenInodeReport)(nil),        // 9: kivo.control.OpenInodeReport
+	(*metapb.HistoryPosition)(nil), // 10: kivo.meta.HistoryPosition
+	(*ClientBuild)(nil),            // 11: kivo.control.ClientBuild
+	(*Command)(nil),                // 12: kivo.control.Command
+	(*CandidateRequest)(nil),       // 13: kivo.control.CandidateRequest
+	(*ListSessionsRequest)(nil),    // 14: kivo.control.ListSessionsRequest
+	(*CommandResult)(nil),          // 15: kivo.control.CommandResult
+	(*CandidatePage)(nil),          // 16: kivo.control.CandidatePage
+	(*ListSessionsResponse)(nil),   // 17: kivo.control.ListSessionsResponse
+	(*ListLocksResponse)(nil),      // 18: kivo.control.ListLocksResponse
 }
 var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
-	7,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
-	8,  // 1: kivo.control.Renewal.position:type_name -> kivo.meta.HistoryPosition
-	0,  // 2: kivo.control.RenewalBatch.renewals:type_name -> kivo.control.Renewal
-	8,  // 3: kivo.control.RenewalResult.position:type_name -> kivo.meta.HistoryPosition
-	2,  // 4: kivo.control.RenewalBatchResult.results:type_name -> kivo.control.RenewalResult
-	9,  // 5: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
-	1,  // 6: kivo.control.ControlPeer.RenewSessions:input_type -> kivo.control.RenewalBatch
-	5,  // 7: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.CollectRequest
-	10, // 8: kivo.control.ControlPeer.ListCandidates:input_type -> kivo.control.CandidateRequest
-	11, // 9: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
-	4,  // 10: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
-	12, // 11: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
-	3,  // 12: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
-	6,  // 13: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
-	13, // 14: kivo.control.ControlPeer.ListCandidates:output_type -> kivo.control.CandidatePage
-	14, // 15: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	15, // 16: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	9,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
+	10, // 1: kivo.control.Renewal.position:type_name -> kivo.meta.HistoryPosition
+	11, // 2: kivo.control.Renewal.build:type_name -> kivo.control.ClientBuild
+	0,  // 3: kivo.control.RenewalBatch.renewals:type_name -> kivo.control.Renewal
+	10, // 4: kivo.control.RenewalResult.position:type_name -> kivo.meta.HistoryPosition
+	2,  // 5: kivo.control.RenewalBatchResult.results:type_name -> kivo.control.RenewalResult
+	12, // 6: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
+	1,  // 7: kivo.control.ControlPeer.RenewSessions:input_type -> kivo.control.RenewalBatch
+	5,  // 8: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.CollectRequest
+	13, // 9: kivo.control.ControlPeer.ListCandidates:input_type -> kivo.control.CandidateRequest
+	14, // 10: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
+	4,  // 11: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
+	7,  // 12: kivo.control.ControlPeer.GetNodeVersion:input_type -> kivo.control.NodeVersionRequest
+	15, // 13: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
+	3,  // 14: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
+	6,  // 15: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
+	16, // 16: kivo.control.ControlPeer.ListCandidates:output_type -> kivo.control.CandidatePage
+	17, // 17: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	18, // 18: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
+	8,  // 19: kivo.control.ControlPeer.GetNodeVersion:output_type -> kivo.control.NodeVersion
+	13, // [13:20] is the sub-list for method output_type
+	6,  // [6:13] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_peer_proto_init() }
@@ -468,7 +588,7 @@ func file_internal_pb_controlpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_peer_proto_rawDesc), len(file_internal_pb_controlpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	ControlPeer_ListCandidates_FullMethodName    = "/kivo.control.ControlPeer/ListCandidates"
 	ControlPeer_ListSessions_FullMethodName      = "/kivo.control.ControlPeer/ListSessions"
 	ControlPeer_ListShardLocks_FullMethodName    = "/kivo.control.ControlPeer/ListShardLocks"
+	ControlPeer_GetNodeVersion_FullMethodName    = "/kivo.control.ControlPeer/GetNodeVersion"
 )
 
 // ControlPeerClient is the client API for ControlPeer service.
@@ -32,7 +33,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // ControlPeer is the service between nodes. Any control replica serves Execute, and
-// any replica of the shard serves ListShardLocks. Only the control leader serves the other calls.
+// any replica of the shard serves ListShardLocks. Every node serves GetNodeVersion.
+// Only the control leader serves the other calls.
 type ControlPeerClient interface {
 	Execute(ctx context.Context, in *Command, opts ...grpc.CallOption) (*CommandResult, error)
 	RenewSessions(ctx context.Context, in *RenewalBatch, opts ...grpc.CallOption) (*RenewalBatchResult, error)
@@ -40,6 +42,8 @@ type ControlPeerClient interface {
 	ListCandidates(ctx context.Context, in *CandidateRequest, opts ...grpc.CallOption) (*CandidatePage, error)
 	ListSessions(ctx context.Context, in *ListSessionsRequest, opts ...grpc.CallOption) (*ListSessionsResponse, error)
 	ListShardLocks(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*ListLocksResponse, error)
+	// A build of version 3 answers UNIMPLEMENTED.
+	GetNodeVersion(ctx context.Context, in *NodeVersionRequest, opts ...grpc.CallOption) (*NodeVersion, error)
 }
 
 type controlPeerClient struct {
@@ -110,12 +114,23 @@ func (c *controlPeerClient) ListShardLocks(ctx context.Context, in *ShardRequest
 	return out, nil
 }
 
+func (c *controlPeerClient) GetNodeVersion(ctx context.Context, in *NodeVersionRequest, opts ...grpc.CallOption) (*NodeVersion, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeVersion)
+	err := c.cc.Invoke(ctx, ControlPeer_GetNodeVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlPeerServer is the server API for ControlPeer service.
 // All implementations must embed UnimplementedControlPeerServer
 // for forward compatibility.
 //
 // ControlPeer is the service between nodes. Any control replica serves Execute, and
-// any replica of the shard serves ListShardLocks. Only the control leader serves the other calls.
+// any replica of the shard serves ListShardLocks. Every node serves GetNodeVersion.
+// Only the control leader serves the other calls.
 type ControlPeerServer interface {
 	Execute(context.Context, *Command) (*CommandResult, error)
 	RenewSessions(context.Context, *RenewalBatch) (*RenewalBatchResult, error)
@@ -123,6 +138,8 @@ type ControlPeerServer interface {
 	ListCandidates(context.Context, *CandidateRequest) (*CandidatePage, error)
 	ListSessions(context.Context, *ListSessionsRequest) (*ListSessionsResponse, error)
 	ListShardLocks(context.Context, *ShardRequest) (*ListLocksResponse, error)
+	// A build of version 3 answers UNIMPLEMENTED.
+	GetNodeVersion(context.Context, *NodeVersionRequest) (*NodeVersion, error)
 	mustEmbedUnimplementedControlPeerServer()
 }
 
@@ -150,6 +167,9 @@ func (UnimplementedControlPeerServer) ListSessions(context.Context, *ListSession
 }
 func (UnimplementedControlPeerServer) ListShardLocks(context.Context, *ShardRequest) (*ListLocksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListShardLocks not implemented")
+}
+func (UnimplementedControlPeerServer) GetNodeVersion(context.Context, *NodeVersionRequest) (*NodeVersion, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetNodeVersion not implemented")
 }
 func (UnimplementedControlPeerServer) mustEmbedUnimplementedControlPeerServer() {}
 func (UnimplementedControlPeerServer) testEmbeddedByValue()                     {}
@@ -280,6 +300,24 @@ func _ControlPeer_ListShardLocks_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControlPeer_GetNodeVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NodeVersionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlPeerServer).GetNodeVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlPeer_GetNodeVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlPeerServer).GetNodeVersion(ctx, req.(*NodeVersionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControlPeer_ServiceDesc is the grpc.ServiceDesc for ControlPeer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -310,6 +348,10 @@ var ControlPeer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListShardLocks",
 			Handler:    _ControlPeer_ListShardLocks_Handler,
+		},
+		{
+			MethodName: "GetNodeVersion",
+			Handler:    _ControlPeer_GetNodeVersion_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

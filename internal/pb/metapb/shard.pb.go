@@ -492,6 +492,7 @@ type Command struct {
 	//	*Command_Fence
 	//	*Command_Purge
 	//	*Command_SetRecord
+	//	*Command_RaiseVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -570,6 +571,15 @@ func (x *Command) GetSetRecord() *SetRecord {
 	return nil
 }
 
+func (x *Command) GetRaiseVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RaiseVersion); ok {
+			return x.RaiseVersion
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -590,6 +600,11 @@ type Command_SetRecord struct {
 	SetRecord *SetRecord `protobuf:"bytes,4,opt,name=set_record,json=setRecord,proto3,oneof"`
 }
 
+type Command_RaiseVersion struct {
+	// The command's entry names this volume.ClusterVersion, and has no other effect. A node of version 3 refuses to propose it.
+	RaiseVersion uint32 `protobuf:"varint,15,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
+}
+
 func (*Command_Namespace) isCommand_Kind() {}
 
 func (*Command_Fence) isCommand_Kind() {}
@@ -597,6 +612,8 @@ func (*Command_Fence) isCommand_Kind() {}
 func (*Command_Purge) isCommand_Kind() {}
 
 func (*Command_SetRecord) isCommand_Kind() {}
+
+func (*Command_RaiseVersion) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2475,13 +2492,14 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x0e_client_region\"`\n" +
 	"\x12UploadConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
-	"\x06upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadR\x06upload\"\xe5\x01\n" +
+	"\x06upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadR\x06upload\"\x8c\x02\n" +
 	"\aCommand\x12;\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1b.kivo.meta.NamespaceCommandH\x00R\tnamespace\x12.\n" +
 	"\x05fence\x18\x02 \x01(\v2\x16.kivo.meta.SessionListH\x00R\x05fence\x12.\n" +
 	"\x05purge\x18\x03 \x01(\v2\x16.kivo.meta.SessionListH\x00R\x05purge\x125\n" +
 	"\n" +
-	"set_record\x18\x04 \x01(\v2\x14.kivo.meta.SetRecordH\x00R\tsetRecordB\x06\n" +
+	"set_record\x18\x04 \x01(\v2\x14.kivo.meta.SetRecordH\x00R\tsetRecord\x12%\n" +
+	"\rraise_version\x18\x0f \x01(\rH\x00R\fraiseVersionB\x06\n" +
 	"\x04kind\")\n" +
 	"\vSessionList\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\"f\n" +
@@ -2796,6 +2814,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*Command_Fence)(nil),
 		(*Command_Purge)(nil),
 		(*Command_SetRecord)(nil),
+		(*Command_RaiseVersion)(nil),
 	}
 	file_internal_pb_metapb_shard_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}

@@ -221,6 +221,15 @@ func (m *Command_SetRecord) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_RaiseVersion) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_RaiseVersion)(nil)
+	}
+	r := new(Command_RaiseVersion)
+	r.RaiseVersion = m.RaiseVersion
+	return r
+}
+
 func (m *SessionList) CloneVT() *SessionList {
 	if m == nil {
 		return (*SessionList)(nil)
@@ -1449,6 +1458,18 @@ func (m *Command_SetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_RaiseVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RaiseVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseVersion))
+	i--
+	dAtA[i] = 0x78
 	return len(dAtA) - i, nil
 }
 func (m *SessionList) MarshalVT() (dAtA []byte, err error) {
@@ -3446,6 +3467,15 @@ func (m *Command_SetRecord) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_RaiseVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.RaiseVersion))
+	return n
+}
 func (m *SessionList) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5044,6 +5074,26 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &Command_SetRecord{SetRecord: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_RaiseVersion{RaiseVersion: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

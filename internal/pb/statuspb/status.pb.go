@@ -71,8 +71,11 @@ type Report struct {
 	HasControlQuorum bool `protobuf:"varint,7,opt,name=has_control_quorum,json=hasControlQuorum,proto3" json:"has_control_quorum,omitempty"`
 	// The peers that the node knows to have another history.
 	RejectedNodes []uint32 `protobuf:"varint,8,rep,packed,name=rejected_nodes,json=rejectedNodes,proto3" json:"rejected_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest volume.ClusterVersion of the node's build, and the active one as far as the node knows. A build of version 3 sets neither.
+	SupportedVersion uint32 `protobuf:"varint,20,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	ActiveVersion    uint32 `protobuf:"varint,21,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -159,6 +162,20 @@ func (x *Report) GetRejectedNodes() []uint32 {
 		return x.RejectedNodes
 	}
 	return nil
+}
+
+func (x *Report) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *Report) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
 }
 
 // Section is the state of one subsystem of a node.
@@ -282,7 +299,7 @@ var File_internal_pb_statuspb_status_proto protoreflect.FileDescriptor
 const file_internal_pb_statuspb_status_proto_rawDesc = "" +
 	"\n" +
 	"!internal/pb/statuspb/status.proto\x12\vkivo.status\x1a'internal/pb/clusterpb/cluster_map.proto\"\x0f\n" +
-	"\rReportRequest\"\xd3\x02\n" +
+	"\rReportRequest\"\xa7\x03\n" +
 	"\x06Report\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x02 \x01(\x03R\x11uptimeNanoseconds\x129\n" +
@@ -292,7 +309,9 @@ const file_internal_pb_statuspb_status_proto_rawDesc = "" +
 	"\x12region_round_trips\x18\x05 \x03(\x03R\x10regionRoundTrips\x120\n" +
 	"\bsections\x18\x06 \x03(\v2\x14.kivo.status.SectionR\bsections\x12,\n" +
 	"\x12has_control_quorum\x18\a \x01(\bR\x10hasControlQuorum\x12%\n" +
-	"\x0erejected_nodes\x18\b \x03(\rR\rrejectedNodes\"\xaa\x03\n" +
+	"\x0erejected_nodes\x18\b \x03(\rR\rrejectedNodes\x12+\n" +
+	"\x11supported_version\x18\x14 \x01(\rR\x10supportedVersion\x12%\n" +
+	"\x0eactive_version\x18\x15 \x01(\rR\ractiveVersion\"\xaa\x03\n" +
 	"\aSection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1a\n" +

@@ -45,6 +45,8 @@ func (m *Report) CloneVT() *Report {
 	r.UptimeNanoseconds = m.UptimeNanoseconds
 	r.Hub = m.Hub
 	r.HasControlQuorum = m.HasControlQuorum
+	r.SupportedVersion = m.SupportedVersion
+	r.ActiveVersion = m.ActiveVersion
 	if rhs := m.ClusterMap; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
 			r.ClusterMap = vtpb.CloneVT()
@@ -181,6 +183,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ActiveVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.RejectedNodes) > 0 {
 		var pksize2 int
@@ -447,6 +463,12 @@ func (m *Report) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SupportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
+	if m.ActiveVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -917,6 +939,44 @@ func (m *Report) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RejectedNodes", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)
+			}
+			m.ActiveVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -77,7 +77,7 @@ func (host *Host) NewStateMachine(group raftgroup.Group) raftgroup.StateMachine 
 	replica := driver.New(group, shard.Environment{
 		Region: host.Region, Logger: host.Logger, Metrics: host.replicaMetrics,
 		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, GetNearestRegion: host.Mesh.GetNearestRegion,
-		GetRoundTrips: host.Mesh.GetRoundTrips, RetentionMode: host.RetentionMode,
+		GetRoundTrips: host.Mesh.GetRoundTrips, RetentionMode: host.RetentionMode, EntryVersion: volume.BaseClusterVersion,
 	}, host.Fail)
 	host.replicas[replica.ID()].Store(replica)
 	return hostedReplica{replica, host}
@@ -129,6 +129,12 @@ func (host *Host) FenceSessions(ctx context.Context, id volume.ShardID, sessions
 // PurgeSessions gives away the locks of sessions that are fenced in every shard.
 func (host *Host) PurgeSessions(ctx context.Context, id volume.ShardID, sessions []volume.SessionID) error {
 	_, err := host.Execute(ctx, id, &metapb.Command{Kind: &metapb.Command_Purge{Purge: encodeSessions(sessions)}})
+	return err
+}
+
+// RaiseVersion returns once the shard's log has version, which every node must support.
+func (host *Host) RaiseVersion(ctx context.Context, id volume.ShardID, version volume.ClusterVersion) error {
+	_, err := host.Execute(ctx, id, &metapb.Command{Kind: &metapb.Command_RaiseVersion{RaiseVersion: uint32(version)}})
 	return err
 }
 

@@ -20,6 +20,9 @@ func (service *shardsService) Execute(ctx context.Context, request *metapb.Execu
 	if request.Command.GetKind() == nil {
 		return nil, status.Error(codes.InvalidArgument, "the command has no known kind")
 	}
+	if err := volume.ClusterVersion(request.Command.GetRaiseVersion()).CheckSupported(); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	replica, err := service.host.requireReplica(volume.ShardID(request.Shard))
 	if err != nil {
 		return nil, err

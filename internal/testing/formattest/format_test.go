@@ -15,6 +15,7 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/node/fsck"
 	"github.com/kivane/kivo/internal/node/membership"
+	"github.com/kivane/kivo/internal/node/upgrade"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/testing/testcluster"
@@ -127,7 +128,13 @@ func requireReadableArchive(t *testing.T, archivePath string) {
 		require.NoError(t, writer.WriteFile(t.Context(), "new", generateContent("new", 100_000), 0o644))
 		requireContent(t, testclient.Connect(t, cluster, "west"), "new", generateContent("new", 100_000))
 		cluster.WaitUntilHealthy()
+		_, err = upgrade.Finalize(t.Context(), cluster.Admin().Endpoint)
+		require.NoError(t, err)
+		cluster.WaitUntilHealthy()
 		require.Equal(t, volume.LatestClusterVersion, cluster.GetStatus().ClusterVersion)
+		finalReader := testclient.Connect(t, cluster, "europe")
+		requireTree(t, finalReader, flushedRoot)
+		requireTree(t, finalReader, loggedRoot)
 		report, err := fsck.CheckCluster(t.Context(), cluster.Admin().Endpoint, "", false)
 		require.NoError(t, err)
 		require.Empty(t, report.Problems)

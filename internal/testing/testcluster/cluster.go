@@ -26,6 +26,7 @@ import (
 	"github.com/kivane/kivo/internal/testing/memnet"
 	"github.com/kivane/kivo/internal/tools/netsim"
 	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // Defaults are smaller than in production, because idle replicas cost CPU time for each virtual second.
@@ -50,6 +51,8 @@ type Options struct {
 	Node config.Node
 	// WrapFS, if set, wraps a node's disk at each start, to inject errors.
 	WrapFS func(nodeName string, disk vfs.FS) vfs.FS
+	// SupportedVersion, if set, is what the nodes report as their latest cluster version, until SetSupportedVersion.
+	SupportedVersion volume.ClusterVersion
 }
 
 // Cluster is a running cluster. Its methods fail the test on errors. Faults must come from one goroutine at a time.

@@ -15,6 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/testing/memnet"
 	"github.com/kivane/kivo/internal/tools/netsim"
 	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // machine is a node's disk and its current process, if any.
@@ -24,6 +25,8 @@ type machine struct {
 	host    *memnet.Host
 	metrics *prometheus.Registry
 	node    atomic.Pointer[server.Node]
+	// supportedVersion is the server.Options.SupportedVersion of the next start.
+	supportedVersion volume.ClusterVersion
 }
 
 // Partition silently blocks the traffic of a target of netsim.Partitions.
@@ -59,6 +62,16 @@ func (cluster *Cluster) Stop(target string) {
 		}
 		cluster.stopMachine(machine)
 	}
+}
+
+// SetSupportedVersion restarts the nodes of target, which then report version as the latest of their build.
+func (cluster *Cluster) SetSupportedVersion(target string, version volume.ClusterVersion) {
+	cluster.t.Helper()
+	cluster.Stop(target)
+	for _, machine := range cluster.findMachines(target) {
+		machine.supportedVersion = version
+	}
+	cluster.Start(target)
 }
 
 // Kill stops the nodes of target at once, as SIGKILL does. Unsynced writes survive.
@@ -133,7 +146,7 @@ func (cluster *Cluster) startMachine(machine *machine) error {
 	}
 	node, err := server.Start(server.Options{
 		Config: settings, Endpoint: endpoint, Listener: machine.host.Listen(settings.Address),
-		FS: disk, Logger: cluster.Logger.With("node", machine.Name), Metrics: machine.metrics,
+		FS: disk, Logger: cluster.Logger.With("node", machine.Name), Metrics: machine.metrics, SupportedVersion: machine.supportedVersion,
 	})
 	if err == nil {
 		machine.node.Store(node)
@@ -161,7 +174,7 @@ func (machine *machine) stop() error {
 func (cluster *Cluster) addMachine(member config.Member) {
 	cluster.mu.Lock()
 	defer cluster.mu.Unlock()
-	cluster.machines = append(cluster.machines, &machine{Member: member, disk: vfs.NewCrashableMem()})
+	cluster.machines = append(cluster.machines, &machine{Member: member, disk: vfs.NewCrashableMem(), supportedVersion: cluster.options.SupportedVersion})
 }
 
 func (cluster *Cluster) beginFault(action, target string) []*machine {

@@ -15,6 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/node/membership"
 	"github.com/kivane/kivo/internal/node/provision"
+	"github.com/kivane/kivo/internal/node/upgrade"
 	"github.com/kivane/kivo/internal/tools/netsim"
 	"github.com/kivane/kivo/internal/transport"
 )
@@ -100,6 +101,9 @@ func (cluster *controller) startAll(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := cluster.finalizeUpgrade(ctx); err != nil {
+		return err
+	}
 	if err := applyToAll(ctx, mounts, (*member).start); err != nil {
 		return err
 	}
@@ -111,15 +115,27 @@ func (cluster *controller) bootstrapOnce(ctx context.Context) error {
 	if isBootstrapped, err := cluster.directory.IsBootstrapped(); isBootstrapped || err != nil {
 		return err
 	}
-	admin, err := config.LoadClient(filepath.Join(cluster.directory.Path, provision.AdminFileName))
-	if err != nil {
-		return err
-	}
-	endpoint, err := transport.LoadEndpoint(admin)
+	endpoint, err := cluster.loadAdminEndpoint()
 	if err != nil {
 		return err
 	}
 	return membership.Bootstrap(ctx, endpoint, cluster.directory)
+}
+
+func (cluster *controller) loadAdminEndpoint() (transport.Endpoint, error) {
+	admin, err := config.LoadClient(filepath.Join(cluster.directory.Path, provision.AdminFileName))
+	if err != nil {
+		return transport.Endpoint{}, err
+	}
+	return transport.LoadEndpoint(admin)
+}
+
+func (cluster *controller) finalizeUpgrade(ctx context.Context) error {
+	endpoint, err := cluster.loadAdminEndpoint()
+	if err != nil {
+		return err
+	}
+	return upgrade.FinalizeIfOutdated(ctx, endpoint)
 }
 
 // waitForRegion waits until one node of region is ready. Others may have been removed from the cluster.
