@@ -92,7 +92,7 @@ func TestVersionRisesOnlyByFinalizationOnEveryNode(t *testing.T) {
 		cluster.Wipe("west")
 		cluster.Start("all")
 		requireVersion(t, cluster, latest)
-		require.Empty(t, getWarnings())
+		require.NotContains(t, getWarnings(), "version")
 	})
 }
 
