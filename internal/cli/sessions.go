@@ -43,7 +43,7 @@ func (row sessionRow) formatVersion() string {
 	case row.Version == "":
 		return strconv.Itoa(int(row.SupportedVersion))
 	}
-	return fmt.Sprintf("%d (%s)", row.SupportedVersion, row.Version)
+	return fmt.Sprintf("%d, build %s", row.SupportedVersion, row.Version)
 }
 
 func newSessionsCommand(global *globalOptions) *cobra.Command {

@@ -33,8 +33,8 @@ type adminMachine struct {
 	machine
 	endpoint  transport.Endpoint
 	collector *health.Collector
-	// replacement counts the task of startReplacement.
-	replacement sync.WaitGroup
+	// operations counts the tasks of startReplacement and startUpgrade.
+	operations sync.WaitGroup
 }
 
 func (run *scenario) startAdmin() *adminMachine {
@@ -77,9 +77,9 @@ func (admin *adminMachine) startReplacement(startSpare func()) {
 			cancel()
 		}
 	}
-	admin.replacement.Add(1)
+	admin.operations.Add(1)
 	admin.process.Go(func() {
-		defer admin.replacement.Done()
+		defer admin.operations.Done()
 		repeatStep(func(ctx context.Context, members *membership.Client) error {
 			if _, err := members.FindNode(spareMember.Name); err == nil {
 				return nil
@@ -119,10 +119,11 @@ func (run *scenario) trustUnconfirmableDisks() {
 	}
 }
 
-// checkCluster fails unless a replacement finishes, the cluster becomes healthy, the replicas of each group are equal and fsck finds no problem.
+// checkCluster fails unless the operations finish, the cluster becomes healthy,
+// the replicas of each group are equal and fsck finds no problem.
 func (admin *adminMachine) checkCluster() error {
 	return admin.call(2*healthTimeout, func(ctx context.Context) error {
-		admin.replacement.Wait()
+		admin.operations.Wait()
 		ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 		defer cancel()
 		if _, err := admin.collector.WaitUntilHealthy(ctx); err != nil {

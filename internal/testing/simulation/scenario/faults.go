@@ -154,6 +154,10 @@ func (injected *fault) stopNode() {
 	}
 	defer target.release()
 	injected.begin("%s", target.name)
+	injected.stopAndRestart(target)
+}
+
+func (injected *fault) stopAndRestart(target *nodeMachine) {
 	node := target.node
 	target.node = nil
 	if err := target.call(stopTimeout, func(context.Context) error {

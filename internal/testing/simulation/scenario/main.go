@@ -42,6 +42,9 @@ type scenario struct {
 	isTraced bool
 	outcome  simulation.Outcome
 
+	// supportedVersion is what a node that starts now reports as the latest of its build.
+	supportedVersion volume.ClusterVersion
+
 	retentionMode volume.RetentionMode
 	network       *network
 	nodes         []*nodeMachine
@@ -77,6 +80,9 @@ func main() {
 	run := &scenario{
 		directory: *directory, random: rand.New(rand.NewPCG(*seed, 1)), isTraced: *isTraced, outcome: simulation.Outcome{Counts: map[string]int{}},
 	}
+	if run.supportedVersion = volume.LatestClusterVersion; *seed%upgradePeriod == 1 {
+		run.supportedVersion = volume.BaseClusterVersion
+	}
 	slog.SetDefault(run.newLogger())
 	if err := virtual.Run(*seed, runTimeout, run.runPhases); err != nil {
 		run.reportViolation("%v", err)
@@ -99,13 +105,19 @@ func (run *scenario) runPhases() {
 		run.reportViolation("create the workloads: %v", err)
 		return
 	}
+	if run.supportedVersion < volume.LatestClusterVersion {
+		if err := run.startUpgrade(); err != nil {
+			run.reportViolation("restart the nodes with the latest version: %v", err)
+			return
+		}
+	}
 	for _, machine := range run.clients {
 		run.startActors(machine)
 	}
 	run.injectFaults()
 	run.trace("all faults have ended")
 	run.admin.process.Go(run.trustUnconfirmableDisks)
-	if err := cmp.Or(run.checkProgress(), run.admin.checkCluster()); err != nil {
+	if err := cmp.Or(run.checkProgress(), run.admin.checkCluster(), run.admin.checkVersion(volume.LatestClusterVersion)); err != nil {
 		run.reportViolation("after the faults: %v", err)
 	}
 }
