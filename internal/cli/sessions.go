@@ -71,7 +71,8 @@ VERSION is the latest cluster version that the client supports, and its build.`,
 			fmt.Fprintln(table, "SESSION\tSTATE\tREGION\tHOST\tMOUNT\tOPENED\tIDLE\tVERSION")
 			for _, row := range rows {
 				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%.1fs\t%s\n",
-					row.Session, row.State, row.Region, row.Host, row.Mount, row.OpenedAt.Format(time.RFC3339), row.IdleSeconds, row.formatVersion())
+					row.Session, row.State, row.Region, row.Host, row.Mount, row.OpenedAt.Format(time.RFC3339), row.IdleSeconds,
+					row.formatVersion())
 			}
 			return table.Flush()
 		},

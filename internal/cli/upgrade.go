@@ -48,7 +48,7 @@ returns once the version is active on every node, and is safe to repeat.`,
 			case isJSON:
 				err = printJSON(command, result)
 			case result.WasFinal:
-				_, err = fmt.Fprintf(command.OutOrStdout(), "Cluster version %d was already final, and is active on every node.\n", result.ClusterVersion)
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Cluster version %d was already final.\n", result.ClusterVersion)
 			default:
 				_, err = fmt.Fprintf(command.OutOrStdout(), "Cluster version %d is active on every node.\n", result.ClusterVersion)
 			}

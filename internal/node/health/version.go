@@ -41,7 +41,7 @@ func (cluster *Status) addVersionMessages(logVersion volume.ClusterVersion) {
 		case !node.IsReachable:
 		case node.SupportedVersion < logVersion:
 			cluster.Problems = append(cluster.Problems,
-				fmt.Sprintf("%s: its build does not support cluster version %d, which is final; start it with a newer build", node.Name, logVersion))
+				fmt.Sprintf("%s: its build does not support cluster version %d; start it with a newer build", node.Name, logVersion))
 		case node.ActiveVersion < logVersion && node.State != "out":
 			cluster.Problems = append(cluster.Problems, fmt.Sprintf("%s: cluster version %d is not active yet", node.Name, logVersion))
 		}

@@ -82,24 +82,25 @@ func logVersion(ctx context.Context, collector *health.Collector, clusterStatus 
 		return Result{}, fmt.Errorf("%w:%s", ErrRefused, describeLaggingNodes(clusterStatus, volume.LatestClusterVersion))
 	}
 	isFinal := func(code codes.Code) bool { return code == codes.FailedPrecondition }
-	response, failures := transport.CallAnyNode(nodes, transport.NoHedging, isFinal, func(node health.Node) (*controlpb.FinalizeResponse, error) {
+	callNode := func(node health.Node) (*controlpb.FinalizeResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		admin := controlpb.NewSessionAdminClient(collector.Pool.Get(node.ID, transport.ClassMetadata))
 		return admin.FinalizeUpgrade(ctx, &controlpb.FinalizeRequest{})
-	})
+	}
+	response, failures := transport.CallAnyNode(nodes, transport.NoHedging, isFinal, callNode)
 	if failures == nil {
 		return Result{volume.ClusterVersion(response.Version), response.WasFinal}, nil
 	}
-	var causes string
+	var causes strings.Builder
 	for _, failure := range failures {
-		causes += fmt.Sprintf("\n  according to %s: %s", failure.Node.Name, strings.ReplaceAll(failure.Message(), "\n", "; "))
+		fmt.Fprintf(&causes, "\n  according to %s: %s", failure.Node.Name, strings.ReplaceAll(failure.Message(), "\n", "; "))
 	}
 	// An earlier attempt that failed otherwise may have proposed its command.
 	if isFinal(failures[0].Code()) {
-		return Result{}, fmt.Errorf("%w; every node that is not removed must be running the new build:%s", ErrRefused, causes)
+		return Result{}, fmt.Errorf("%w; every node that is not removed must be running the new build:%s", ErrRefused, &causes)
 	}
-	return Result{}, fmt.Errorf("the finalization may still take effect, so downgrade no node, and repeat the command:%s", causes)
+	return Result{}, fmt.Errorf("the finalization may still take effect, so downgrade no node, and repeat the command:%s", &causes)
 }
 
 func waitUntilActive(ctx context.Context, collector *health.Collector, version volume.ClusterVersion) error {

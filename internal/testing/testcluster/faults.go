@@ -174,7 +174,8 @@ func (machine *machine) stop() error {
 func (cluster *Cluster) addMachine(member config.Member) {
 	cluster.mu.Lock()
 	defer cluster.mu.Unlock()
-	cluster.machines = append(cluster.machines, &machine{Member: member, disk: vfs.NewCrashableMem(), supportedVersion: cluster.options.SupportedVersion})
+	added := &machine{Member: member, disk: vfs.NewCrashableMem(), supportedVersion: cluster.options.SupportedVersion}
+	cluster.machines = append(cluster.machines, added)
 }
 
 func (cluster *Cluster) beginFault(action, target string) []*machine {
