@@ -11,6 +11,8 @@ from pathlib import Path
 from devcluster import KIVO, DevCluster
 from polling import wait_until
 
+HIDDEN_CALLERS_FLAG = "--allow-hidden-callers"
+
 
 def list_children(pid: int) -> list[int]:
     return [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()]
@@ -25,14 +27,14 @@ def wait_until_mounted(process: subprocess.Popen, state_path: Path) -> None:
 
 @contextlib.contextmanager
 def mount_in_pid_namespace(cluster: DevCluster, *wrapper: str, flags: tuple[str, ...] = ()) -> Iterator[Path]:
-    """Mounts the volume in east from a new PID namespace, as a container does, and yields the mount point.
+    """Mounts the volume in east from a new PID namespace, in which it serves the script as a hidden caller, and yields the mount point.
 
     wrapper precedes the command, and flags go to `kivo mount`. The script may rename the mount point's parent to parent*.
     """
     mount_point, state_path = cluster.scratch / "parent" / "mount", cluster.scratch / "mount.state"
     mount_point.mkdir(parents=True)
     configuration_path = cluster.directory / "clients" / "east" / "client.yaml"
-    arguments = [KIVO, "mount", *flags, "--config", configuration_path, "--state-file", state_path, mount_point]
+    arguments = [KIVO, "mount", HIDDEN_CALLERS_FLAG, *flags, "--config", configuration_path, "--state-file", state_path, mount_point]
     process = subprocess.Popen(["unshare", "--pid", "--kill-child=TERM", *wrapper, *arguments], stderr=subprocess.DEVNULL)
     try:
         wait_until_mounted(process, state_path)
@@ -44,13 +46,14 @@ def mount_in_pid_namespace(cluster: DevCluster, *wrapper: str, flags: tuple[str,
 
 
 class ExtraMount:
-    """Runs `kivo mount` in east. With is_hidden it has its own PID namespace, so its daemon sees no caller."""
+    """Runs `kivo mount` in east. With is_hidden it has its own PID namespace, and serves the script as a hidden caller."""
 
     def __init__(self, cluster: DevCluster, is_hidden: bool = False) -> None:
         self.cluster, self.is_hidden = cluster, is_hidden
         self.path, self.state_path = cluster.scratch / "mount", cluster.scratch / "mount.state"
         configuration_path = cluster.directory / "clients" / "east" / "client.yaml"
         self.arguments = ["mount", "--config", configuration_path, "--state-file", self.state_path, self.path]
+        self.arguments += [HIDDEN_CALLERS_FLAG] if is_hidden else []
 
     def __enter__(self) -> "ExtraMount":
         self.path.mkdir()

@@ -5,39 +5,17 @@ appended to and read there. Expected: only bytes of records. Actual: zeros beyon
 inodes through the old path, and the daemon answers the short read after that has failed. --control omits the rename.
 """
 
-import contextlib
 import os
-import subprocess
 import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
-from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+from devcluster import DevCluster, PromiseBroken, run_script
+from extra_mount import mount_in_pid_namespace
 
 DURATION = 40
 RECORD = b"r" * 99 + b"\n"
 READ_SIZE = 32 << 10
-
-
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster: DevCluster, *wrapper: str) -> Iterator[Path]:
-    """Mounts the volume in east from a new PID namespace, as a container does. wrapper precedes the command."""
-    mount_point, state_path = cluster.scratch / "parent" / "mount", cluster.scratch / "mount.state"
-    mount_point.mkdir(parents=True)
-    configuration_path = cluster.directory / "clients" / "east" / "client.yaml"
-    arguments = [KIVO, "mount", "--config", configuration_path, "--state-file", state_path, mount_point]
-    process = subprocess.Popen(["unshare", "--pid", "--kill-child=TERM", *wrapper, *arguments], stderr=subprocess.DEVNULL)
-    try:
-        while not state_path.exists():
-            if process.poll() is not None:
-                raise RuntimeError(f"kivo mount exited with status {process.returncode}")
-            time.sleep(0.1)
-        yield mount_point
-    finally:
-        for parent in cluster.scratch.glob("parent*"):
-            cluster.run_command("umount", "--lazy", parent / "mount", check=False)
-        process.kill()
 
 
 def append_records(path: Path, deadline: float) -> None:

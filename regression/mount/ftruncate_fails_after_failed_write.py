@@ -8,35 +8,12 @@ the kernel's rollback of an asynchronous write. --control uses a mount whose dae
 import contextlib
 import errno
 import os
-import subprocess
-import time
-from collections.abc import Iterator
-from pathlib import Path
 
-from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+from devcluster import DevCluster, PromiseBroken, run_script
+from extra_mount import mount_in_pid_namespace
 
 WRITE_SIZE = 512 << 10
 WRITE_COUNT = 800
-
-
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster: DevCluster, *wrapper: str) -> Iterator[Path]:
-    """Mounts the volume in east from a new PID namespace, as a container does. wrapper precedes the command."""
-    mount_point, state_path = cluster.scratch / "parent" / "mount", cluster.scratch / "mount.state"
-    mount_point.mkdir(parents=True)
-    configuration_path = cluster.directory / "clients" / "east" / "client.yaml"
-    arguments = [KIVO, "mount", "--config", configuration_path, "--state-file", state_path, mount_point]
-    process = subprocess.Popen(["unshare", "--pid", "--kill-child=TERM", *wrapper, *arguments], stderr=subprocess.DEVNULL)
-    try:
-        while not state_path.exists():
-            if process.poll() is not None:
-                raise RuntimeError(f"kivo mount exited with status {process.returncode}")
-            time.sleep(0.1)
-        yield mount_point
-    finally:
-        for parent in cluster.scratch.glob("parent*"):
-            cluster.run_command("umount", "--lazy", parent / "mount", check=False)
-        process.kill()
 
 
 def write_until_full(descriptor: int) -> None:

@@ -9,7 +9,7 @@ import os
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
-from extra_mount import ExtraMount
+from extra_mount import HIDDEN_CALLERS_FLAG, ExtraMount
 
 PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_SYS_ADMIN, USER_ID = 24, 1, 21, 33
 PROGRAM_SOURCE = """
@@ -33,7 +33,9 @@ def check(is_control: bool) -> None:
         retained = {CAP_SYS_ADMIN, CAP_DAC_OVERRIDE} if is_control else {CAP_SYS_ADMIN}
         for capability in set(range(int(Path("/proc/sys/kernel/cap_last_cap").read_text()) + 1)) - retained:
             assert ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, capability, 0, 0, 0) == 0
-        with ExtraMount(cluster) as mount:
+        mount = ExtraMount(cluster)
+        mount.arguments.append(HIDDEN_CALLERS_FLAG)
+        with mount:
             (directory := mount.path / "private").mkdir(mode=0o700)
             os.chown(directory, USER_ID, USER_ID)
             prefix = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]

@@ -18,7 +18,7 @@ const (
 	MaxHandleCount = 1 << 20
 
 	tableName    = "kivo-handles"
-	tableVersion = 3
+	tableVersion = 4
 )
 
 // HandleTable records the open files of a mount in memory that the supervisor
