@@ -61,5 +61,5 @@ csi:
     reclaimPolicy: Delete
     # parent, mode, uid and gid of provisioned directories, in quotes: {mode: "2770", gid: "33"}.
     parameters: {}
-    # ro, idmap, cache-size=SIZE and log-level=LEVEL.
+    # ro, idmap, allow-hidden-callers, cache-size=SIZE and log-level=LEVEL.
     mountOptions: []
