@@ -28,11 +28,9 @@ func encodeContent(value uint32, size int) []byte {
 // holdOpen sometimes leaves a change buffered, so that another client must recall its write lease.
 func holdOpen() { time.Sleep(pickRandom(virtual.GetRandom(), 0, 0, rand.N(500*time.Millisecond))) }
 
-// newOverwriteWorkload uses the content of a file as a register.
-func newOverwriteWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
-	filePath, size := run.pickPath(prefix+"overwrite"), pickFileSize(run.random)
-	created := &workload{name: prefix + "overwrite", checkHistory: checkBufferedWrites, isBuffered: true}
-	created.read = func(ctx context.Context, caller *actor) error {
+// newRegisterReader returns the read of a workload that uses the content of the file at filePath as a register.
+func newRegisterReader(filePath string, size int) func(context.Context, *actor) error {
+	return func(ctx context.Context, caller *actor) error {
 		current := &operation{kind: kindRead}
 		return caller.record(current, func() error {
 			content, err := caller.ReadFile(ctx, filePath)
@@ -42,6 +40,37 @@ func newOverwriteWorkload(ctx context.Context, run *scenario, creator *client.Cl
 			return err
 		})
 	}
+}
+
+// newPublishWorkload replaces a file with temporary ones whose close it ignores. So only a refused rename keeps an incomplete file out.
+func newPublishWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
+	filePath, temporaryPrefix, size := run.pickPath(prefix+"publish"), run.pickPath(prefix+"temporary-"), pickFileSize(run.random)
+	created := &workload{name: prefix + "publish", read: newRegisterReader(filePath, size), checkHistory: checkNames}
+	created.change = func(ctx context.Context, caller *actor) error {
+		current := &operation{kind: kindWrite, value: caller.newValue()}
+		temporaryPath := fmt.Sprint(temporaryPrefix, current.value)
+		file, err := caller.OpenFile(ctx, temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(encodeContent(current.value, size))
+		holdOpen()
+		closeErr := file.Close()
+		if err != nil {
+			return err
+		}
+		if closeErr != nil {
+			time.Sleep(rand.N(5 * time.Second)) // The client may open its next session meanwhile.
+		}
+		return caller.record(current, func() error { return caller.Rename(ctx, temporaryPath, filePath) })
+	}
+	return created, creator.WriteFile(ctx, filePath, encodeContent(0, size), 0o644)
+}
+
+// newOverwriteWorkload overwrites a file in place.
+func newOverwriteWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
+	filePath, size := run.pickPath(prefix+"overwrite"), pickFileSize(run.random)
+	created := &workload{name: prefix + "overwrite", read: newRegisterReader(filePath, size), checkHistory: checkBufferedWrites, isBuffered: true}
 	created.change = func(ctx context.Context, caller *actor) error {
 		file, err := caller.OpenFile(ctx, filePath, os.O_WRONLY, 0)
 		if err != nil {
