@@ -57,8 +57,6 @@ type Options struct {
 	SessionStore SessionStore
 	// PositionStore, if not nil, keeps this client out of a volume that was restored behind the store's last client.
 	PositionStore PositionStore
-	// WriterID is ignored.
-	WriterID uint64
 	// Dial, if not nil, opens the connections to nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Logger defaults to slog.Default.

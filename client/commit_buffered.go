@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // CommitBuffered returns when every change that was buffered before the call, in any file, is committed or lost.
@@ -12,5 +14,16 @@ func (inodes *InodeClient) CommitBuffered(ctx context.Context) error {
 	if err == nil {
 		_, err = inodes.getWritableSession()
 	}
+	return convertError(err)
+}
+
+// HasBufferedData reports whether inode has written bytes that are not committed. It does not block.
+func (inodes *InodeClient) HasBufferedData(inode Inode) bool {
+	return inodes.writes.HasData(volume.InodeID(inode))
+}
+
+// CommitFile is CommitBuffered for one file. A loss is left for its handles to report.
+func (inodes *InodeClient) CommitFile(ctx context.Context, inode Inode) error {
+	_, err := inodes.writes.DrainOverlay(ctx, volume.InodeID(inode))
 	return convertError(err)
 }

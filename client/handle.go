@@ -43,6 +43,9 @@ func (inodes *InodeClient) Open(ctx context.Context, inode Inode, flags int) (*H
 	if err != nil {
 		return nil, Attributes{}, convertError(err)
 	}
+	if attributes.Size == 0 {
+		handle.descriptor.NoteEmptyFile()
+	}
 	if isTruncating {
 		if err = handle.descriptor.Truncate(ctx, 0); err != nil {
 			handle.descriptor.Release()

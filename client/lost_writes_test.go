@@ -317,7 +317,7 @@ func TestSuccessorMarksOnlyTheFilesThatWereNotRewritten(t *testing.T) {
 		states := map[client.Inode]client.InheritedState{}
 		for _, file := range []*client.File{dead.open("rewritten", os.O_WRONLY|os.O_CREATE), dead.open("temporary", os.O_WRONLY|os.O_CREATE)} {
 			writeAll(t, file, []byte("lost"))
-			states[file.Handle().Inode()] = client.InheritedState{IsUnsettled: true, WriteToken: file.Handle().GetWriteOrigin().Token}
+			states[file.Handle().Inode()] = file.Handle().GetInheritedState()
 		}
 		dead.host.Disconnect()
 		east.save("rewritten", []byte("complete"))

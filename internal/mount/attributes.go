@@ -56,6 +56,9 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 	if size, isLowering := handler.cache.sizes.getReloadSize(inode, input.Pid); isLowering {
 		return getStatus(handler.answerLowering(inode, size, out))
 	}
+	if err := handler.commitForStat(inode, input); err != nil {
+		return getStatus(err)
+	}
 	if err := handler.fillCurrentAttributes(inode, input, out); err != nil {
 		return getStatus(err)
 	}
@@ -136,7 +139,6 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 			err = handler.clearPrivileges(inode)
 		}
 		if err == nil {
-			file.raiseChangeEnd(*change.Size)
 			err = file.bufferChange(func() error { return handle.Truncate(handler.ctx, int64(*change.Size)) })
 		}
 		if err != nil {

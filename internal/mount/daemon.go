@@ -128,13 +128,15 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 		if !link.Table.IsStopping() {
 			connection.ExpectSuccessor()
 		} else if !hasAbandonedWrite && device.IsConnected() {
-			// An abandoned WRITE or a disconnection may have lost stores, so the mapped files then stay registered.
+			// An abandoned WRITE or a disconnection may have lost stores, so the mapped files then keep their pins.
 			fileSystem.cache.mappings.releaseLeases(closeContext)
 		}
 	}
 	if closeErr := connection.Close(closeContext); closeErr != nil {
 		fileSystem.logger.Warn("the session did not end cleanly; writes that were never synced may be lost", "error", closeErr)
 	}
+	// A successor marks the file of every slot that is still dirty.
+	fileSystem.files.settleFiles(fileSystem.isSettled)
 	return err
 }
 
@@ -165,7 +167,6 @@ func (fileSystem *fileSystem) connectOnce(ctx context.Context) (*client.Client, 
 	options := fileSystem.options.Client
 	options.Observer, options.Registerer = observer{fileSystem.cache, fileSystem}, registry
 	options.SessionStore = fileSystem.table.Locks
-	options.WriterID = fileSystem.table.GetWriterID()
 	options.PositionStore = fileSystem.table
 	connection, err := client.Connect(ctx, options)
 	if err != nil {

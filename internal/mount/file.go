@@ -10,7 +10,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // openFlagsMask selects the flags of open(2) that the client interprets.
@@ -31,7 +30,7 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 	if err := handler.checkOpen(input, inode); err != nil {
 		return getStatus(err)
 	}
-	if err := handler.checkCopyFallback(input, inode); err != nil {
+	if err := handler.checkFirstSave(input, inode); err != nil {
 		return getStatus(err)
 	}
 	if flags&syscall.O_TRUNC != 0 {
@@ -68,13 +67,13 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 		handle.Release()
 		return getStatus(err)
 	}
-	file.slot.IsDirty.Store(!isCreated && flags&syscall.O_TRUNC != 0)
+	if !isCreated && flags&syscall.O_TRUNC != 0 {
+		_ = file.bufferChange(func() error { return nil }) // The open has buffered the truncation.
+	}
 	file.hasClearedCapabilities.Store(isCreated)
 	out.Fh = file.number
 	out.OpenFlags = handler.cache.pages.openFile(&handler.reply, file, attributes, isCreated)
-	handler.recordCreator(file, isCreated && flags&syscall.O_EXCL != 0)
 	if flags&syscall.O_TRUNC != 0 {
-		file.noteOverwrite(byteRange{0, volume.MaxFileSize})
 		handler.cache.sizes.noteTruncation(inode, 0)
 	} else if file.usesKernelSize() {
 		handler.refreshAfterOpen(file, attributes.Size)
@@ -102,22 +101,37 @@ func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Statu
 	} else if handle != nil {
 		err = handler.saveFile(file, handle.Flush)
 	}
-	err = cmp.Or(err, handler.releaseOwnerLocks(file, input.LockOwner))
+	lockErr := handler.releaseOwnerLocks(file, input.LockOwner)
 	if handle != nil {
 		// No caller waits for the RELEASE, which ends the other locks.
-		err = cmp.Or(err, handle.CommitLockedChanges(handler.ctx))
+		lockErr = cmp.Or(lockErr, handle.CommitLockedChanges(handler.ctx))
 	}
 	defer func() {
 		file.flushTime.Store(new(time.Now()))
 		handler.cache.mappings.noteFlush(file)
 	}()
-	if err != nil {
+	isInterrupted := handler.ctx.Err() != nil && client.GetErrno(err) == syscall.EINTR
+	if isInterrupted {
+		// The caller was killed. The commit continues, and its outcome decides whether the file is saved.
+		fileSystem, threadID := handler.fileSystem, input.Pid
+		go func() {
+			fileSystem.logCloseFailure(file, threadID, cmp.Or(handle.Flush(context.Background()), lockErr))
+		}()
+	}
+	if err = cmp.Or(err, lockErr); err != nil && !isInterrupted {
 		// Shells and many programs ignore the result of close, and may have another mount rename the file.
 		_ = handler.inodes.CommitLostWritesMark(handler.ctx, handler.getFileInode(file))
-		handler.metrics.failedCloses.Inc()
-		handler.logger.Error("close failed; unsynced writes may be lost", "inode", file.inode, "pid", input.Pid, "error", err)
+		handler.logCloseFailure(file, input.Pid, err)
 	}
 	return getStatus(err)
+}
+
+// logCloseFailure counts and logs err, unless it is nil.
+func (fileSystem *fileSystem) logCloseFailure(file *openFile, threadID uint32, err error) {
+	if err != nil {
+		fileSystem.metrics.failedCloses.Inc()
+		fileSystem.logger.Error("close failed; unsynced writes may be lost", "inode", file.inode, "pid", threadID, "error", err)
+	}
 }
 
 func (handler *handler) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
@@ -132,11 +146,10 @@ func (handler *handler) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Statu
 }
 
 func (handler *handler) saveFile(file *openFile, save func(context.Context) error) error {
-	overwrittenSize := file.getOverwrittenSize()
 	err := file.saveChanges(func() error { return save(handler.ctx) })
 	if err == nil {
 		handler.cache.pages.noteSave(file)
-		handler.endCopyRefusals(file, overwrittenSize)
+		handler.recordSave(file)
 	} else if handler.ctx.Err() == nil {
 		handler.cache.pages.discardPages(file.inode)
 	}

@@ -29,8 +29,6 @@ type fileSystem struct {
 	directories  *directoryTable
 	retentions   *retentionTable
 	threadGroups *lru.Cache[fuse.Caller, threadGroups]
-	// recentCreators holds the latest files that were created with O_EXCL.
-	recentCreators *lru.Cache[client.Inode, recentCreator]
 	// pruneNode is [supervisor.Link.PruneNode].
 	pruneNode func(nodeID uint64) error
 	// isEvicting is set while the entries of unlinked inodes are being dropped.
@@ -38,7 +36,6 @@ type fileSystem struct {
 	// lockWaiters has one element for each blocking lock request in progress.
 	lockWaiters   chan struct{}
 	lockRefreshes lockRefreshes
-	refusals      linkRefusals
 	mappedWrites  mappedWrites
 	startTime     time.Time
 	// These log the refusals of hidden callers, and of ambiguous writes and truncations.
@@ -73,8 +70,6 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		isRestart:    table.GetCapabilities() != 0,
 		startTime:    time.Now(),
 		attached:     make(chan struct{}),
-
-		recentCreators: newCreatorCache(),
 	}
 	created.hiddenCallerLog, created.ambiguousChangeLog = newRefusalLog(created.logger), newRefusalLog(created.logger)
 	cache.getPath = created.getPath

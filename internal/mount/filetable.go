@@ -56,8 +56,6 @@ type openFile struct {
 	mu sync.Mutex
 	// startedChanges and finishedChanges count calls that buffer a change.
 	startedChanges, finishedChanges uint64
-	// overwrittenSize is the length of the file's prefix that the descriptor has written without a gap.
-	overwrittenSize uint64
 	// isSlotFreed is set once slot may belong to another file.
 	isSlotFreed bool
 }
@@ -95,6 +93,9 @@ func (file *openFile) bufferChange(change func() error) error {
 	err := change()
 	file.mu.Lock()
 	file.finishedChanges++
+	if err == nil {
+		file.recordChangeLocked(false)
+	}
 	file.mu.Unlock()
 	return err
 }
@@ -110,7 +111,7 @@ func (file *openFile) saveChanges(save func() error) error {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	if file.startedChanges == coveredChanges {
-		file.slot.IsDirty.Store(false)
+		cleanSlot(file.slot)
 	}
 	return nil
 }

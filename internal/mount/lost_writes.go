@@ -1,7 +1,12 @@
 package mount
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
@@ -13,6 +18,70 @@ import (
 
 // releasedFlags replaces the open flags in the slot of a file that was closed while it was dirty.
 const releasedFlags = ^uint32(0)
+
+// unknownWriteToken makes the next daemon's mark apply after any truncation.
+const unknownWriteToken = math.MaxUint64
+
+// recordChangeLocked precedes the reply that accepts a change. It gives the next daemon what the mark of its loss needs.
+// isHeldBack is set if the client has not seen the change yet.
+func (file *openFile) recordChangeLocked(isHeldBack bool) {
+	var state client.InheritedState
+	if handle := file.handle.Load(); handle != nil {
+		state = handle.GetInheritedState()
+	}
+	if isHeldBack || state.IsUnsettled || state.HasUnsyncedLoss {
+		file.slot.WriteToken.Store(max(file.slot.WriteToken.Load(), cmp.Or(state.WriteToken, unknownWriteToken)))
+	}
+	file.slot.UnsavedSession.Store(state.UnsavedSession)
+}
+
+// recordWriteBack runs when the daemon has read a write-back, whose stores have succeeded already.
+func (file *openFile) recordWriteBack() {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	file.recordChangeLocked(true)
+}
+
+func cleanSlot(slot *supervisor.Slot) {
+	slot.IsDirty.Store(false)
+	slot.WriteToken.Store(0)
+}
+
+// recordSave follows a successful save of file, so that no slot lets the next daemon withhold the saved bytes from readers.
+func (fileSystem *fileSystem) recordSave(file *openFile) {
+	inode := fileSystem.getFileInode(file)
+	if fileSystem.inodes.HasUnsyncedLoss(inode) {
+		fileSystem.files.settleFiles(fileSystem.isSettled)
+	}
+	var others []*openFile
+	fileSystem.cache.mu.Lock()
+	for _, other := range file.node.pages.files {
+		if other.slot.UnsavedSession.Load() != 0 {
+			others = append(others, other)
+		}
+	}
+	fileSystem.cache.mu.Unlock()
+	for _, other := range others {
+		other.mu.Lock()
+		if !other.isSlotFreed {
+			other.slot.UnsavedSession.Store(fileSystem.inodes.GetInheritedState(inode).UnsavedSession)
+		}
+		other.mu.Unlock()
+	}
+}
+
+// checkFirstSave refuses to open a file for reading that lost writes before its first save. PHP's move_uploaded_file and
+// Python's shutil.move copy a file after any error of its rename, and so would replace a saved file with it.
+func (handler *handler) checkFirstSave(input *fuse.OpenIn, identity client.Inode) error {
+	if input.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
+		return nil
+	}
+	err := handler.inodes.CheckFirstSave(handler.ctx, handler.aliases.GetInode(identity))
+	if client.GetErrno(err) == syscall.EIO {
+		handler.logger.Warn("open refused", "inode", identity, "pid", input.Pid, "error", err)
+	}
+	return err
+}
 
 // isSlotNeeded reports whether the next daemon needs slot even if its descriptor is closed.
 func isSlotNeeded(slot *supervisor.Slot) bool {
@@ -34,6 +103,7 @@ func markUnansweredWriteBacks(shared *supervisor.HandleTable) {
 	slots := shared.GetSlots()
 	for _, prefix := range shared.GetRequestPrefixes() {
 		if index := prefix.FileHandle - 1; prefix.IsWriteBack() && index < uint64(len(slots)) {
+			slots[index].WriteToken.Store(unknownWriteToken)
 			slots[index].IsDirty.Store(true)
 		}
 	}
@@ -86,7 +156,7 @@ func (file *openFile) settle(isSettled func(*openFile) bool) bool {
 	if handle := file.handle.Load(); handle != nil && handle.HasLostWrites() {
 		file.slot.IsLost.Store(true)
 	}
-	file.slot.IsDirty.Store(false)
+	cleanSlot(file.slot)
 	return true
 }
 
@@ -108,6 +178,7 @@ func (fileSystem *fileSystem) getFileInode(file *openFile) client.Inode {
 
 // markLostWrites records that writes which the kernel has accepted for file will never be stored. Its slot must be dirty.
 func (fileSystem *fileSystem) markLostWrites(file *openFile) {
+	file.slot.WriteToken.Store(unknownWriteToken)
 	fileSystem.inodes.MarkLostWrites(fileSystem.getFileInode(file))
 	// The kernel writes a page back through any descriptor, and only those with a handle learn of the loss from the client.
 	for _, other := range fileSystem.files.getAll() {
@@ -124,13 +195,16 @@ func (fileSystem *fileSystem) markLostWrites(file *openFile) {
 // markInheritedLosses runs once, before the daemon serves requests.
 func (fileSystem *fileSystem) markInheritedLosses() {
 	states := make(map[client.Inode]client.InheritedState)
-	for _, file := range slices.Concat(fileSystem.files.getAll(), fileSystem.files.getDirtyFiles()) {
-		if inode := fileSystem.getFileInode(file); file.isWritable() || isSlotNeeded(file.slot) {
-			states[inode] = client.InheritedState{
-				IsUnsettled:     states[inode].IsUnsettled || file.slot.IsDirty.Load(),
-				HasUnsyncedLoss: states[inode].HasUnsyncedLoss || file.slot.HasUnsyncedLoss.Load(),
-			}
+	for _, file := range fileSystem.files.getDirtyFiles() {
+		inode, slot := fileSystem.getFileInode(file), file.slot
+		state := states[inode]
+		// Without a token, the daemon had not answered the slot's only change.
+		if token := slot.WriteToken.Load(); slot.IsDirty.Load() && token != 0 {
+			state.IsUnsettled, state.WriteToken = true, max(state.WriteToken, token)
 		}
+		state.HasUnsyncedLoss = state.HasUnsyncedLoss || slot.HasUnsyncedLoss.Load()
+		state.UnsavedSession = max(state.UnsavedSession, slot.UnsavedSession.Load())
+		states[inode] = state
 	}
 	for inode, state := range states {
 		fileSystem.inodes.InheritFile(inode, state)
@@ -139,8 +213,8 @@ func (fileSystem *fileSystem) markInheritedLosses() {
 
 // isSettled also copies the client's unsynced loss to the slot of file. The loss of a settled change is known by then.
 func (fileSystem *fileSystem) isSettled(file *openFile) bool {
-	inode := fileSystem.getFileInode(file)
-	isSettled := fileSystem.inodes.IsSettled(inode)
-	file.slot.HasUnsyncedLoss.Store(fileSystem.inodes.HasUnsyncedLoss(inode))
-	return isSettled
+	state := fileSystem.inodes.GetInheritedState(fileSystem.getFileInode(file))
+	file.slot.UnsavedSession.Store(state.UnsavedSession)
+	file.slot.HasUnsyncedLoss.Store(state.HasUnsyncedLoss)
+	return !state.IsUnsettled
 }

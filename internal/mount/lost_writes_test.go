@@ -3,12 +3,9 @@ package mount_test
 import (
 	"errors"
 	"os"
-	"os/exec"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -29,9 +26,9 @@ func TestFileThatLostWritesWithItsDaemonReplacesNothing(t *testing.T) {
 			require.ErrorIs(t, os.Link(mountPoint+"/temporary", mountPoint+"/link"), unix.EIO)
 		}
 		requireContent(t, cluster.east+"/file", []byte("old"))
-		_, err = os.ReadFile(cluster.east + "/temporary")
-		require.ErrorIs(t, err, unix.EIO, "the process may fall back to a copy")
-		require.NoError(t, exec.Command("cat", cluster.east+"/temporary").Run())
+		_, err = os.ReadFile(temporary.Name())
+		require.ErrorIs(t, err, unix.EIO, "a process may fall back to a copy")
+		requireContent(t, cluster.east+"/temporary", nil)
 
 		writeFile(t, cluster.west+"/temporary", []byte("rewritten"))
 		require.NoError(t, os.Rename(cluster.west+"/temporary", cluster.west+"/file"))
@@ -53,62 +50,73 @@ func TestUnsyncedLossSurvivesItsDescriptorAndAnotherRestart(t *testing.T) {
 		time.Sleep(2 * time.Second) // The daemon cleans the slot.
 		cluster.Fault(devcluster.Kill, "west-0")
 
-		require.ErrorIs(t, openFile(t, lost.Name(), os.O_RDONLY).Sync(), unix.EIO)
+		_, err = os.ReadFile(lost.Name())
+		require.ErrorIs(t, err, unix.EIO)
+		require.ErrorIs(t, openFile(t, lost.Name(), os.O_WRONLY).Sync(), unix.EIO)
 		require.NoError(t, openFile(t, lost.Name(), os.O_RDONLY).Sync())
 		require.NoError(t, saved.Close())
 		require.NoError(t, os.Rename(saved.Name(), cluster.west+"/target"))
 	})
 }
 
-func TestCopyRefusalEndsOnlyWhenContentAndLossAreOverwritten(t *testing.T) {
+// loseWrites kills the western daemon while each of files has an unsaved write, and closes them.
+func (cluster *testCluster) loseWrites(t *testing.T, files ...*os.File) {
+	for _, file := range files {
+		_, err := file.WriteString("lost")
+		require.NoError(t, err)
+	}
+	cluster.Fault(devcluster.Kill, "west-0")
+	for _, file := range files {
+		require.ErrorIs(t, file.Close(), unix.EIO)
+	}
+}
+
+func saveRecord(t *testing.T, path string) {
+	file := openFile(t, path, os.O_WRONLY|os.O_APPEND)
+	_, err := file.WriteString("saved")
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func TestSavedBytesOfAFileWithLostWritesCanBeRead(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
-		tests := []struct {
-			name, lostData, savedData string
-			lostFlags                 int
-			lostSize, savedOffset     int64
-			isReadable                bool
-		}{
-			{name: "whole", lostData: "lost-lost", savedData: "new-new-new", isReadable: true},
-			{name: "shorter than the loss", lostData: "lost-lost", savedData: "new-new"},
-			{name: "shorter than the content", lostData: "l", savedData: "ne"},
-			{name: "gap", lostData: "lost", savedData: "new-new", savedOffset: 1},
-			{name: "lost append", lostData: "lost", lostFlags: os.O_APPEND, savedData: "new-"},
-			{name: "lost extension", lostData: "lost", lostSize: 100, savedData: "new-new"},
-		}
-		directory := cluster.west + "/site/"
-		require.NoError(t, os.Mkdir(directory, 0o755))
+		savedBefore := map[string]string{"/earlier-local": cluster.west, "/earlier-remote": cluster.east}
+		savedAfter := map[string]string{"/later-local": cluster.west, "/later-remote": cluster.east}
 		var files []*os.File
-		for _, test := range tests {
-			writeFile(t, directory+test.name, []byte("old"))
-			files = append(files, openFile(t, directory+test.name, os.O_WRONLY|test.lostFlags))
+		for _, name := range []string{"/earlier-local", "/earlier-remote", "/later-local", "/later-remote"} {
+			files = append(files, openFile(t, cluster.west+name, os.O_WRONLY|os.O_CREATE|os.O_APPEND))
 		}
-		var writes sync.WaitGroup
-		for index, test := range tests {
-			writes.Go(func() {
-				_, err := files[index].WriteString(test.lostData)
-				if test.lostSize > 0 {
-					err = errors.Join(err, files[index].Truncate(test.lostSize))
-				}
-				assert.NoError(t, err)
-			})
+		for name, mountPoint := range savedBefore {
+			saveRecord(t, mountPoint+name)
 		}
-		writes.Wait()
+		cluster.loseWrites(t, files...)
+		for name, mountPoint := range savedAfter {
+			_, err := os.ReadFile(cluster.west + name)
+			require.ErrorIs(t, err, unix.EIO, name)
+			saveRecord(t, mountPoint+name)
+		}
 		cluster.Fault(devcluster.Kill, "west-0")
 		for _, file := range files {
-			require.ErrorIs(t, file.Close(), unix.EIO)
+			content, err := os.ReadFile(file.Name())
+			require.NoError(t, err)
+			require.Contains(t, string(content), "saved")
 		}
-		require.ErrorIs(t, os.Rename(directory, cluster.west+"/moved"), unix.EIO)
+	})
+}
 
-		for _, test := range tests {
-			file := openFile(t, directory+test.name, os.O_WRONLY)
-			_, err := file.WriteAt([]byte(test.savedData), test.savedOffset)
-			require.NoError(t, errors.Join(err, file.Close()))
-			if test.isReadable {
-				requireContent(t, file.Name(), []byte(test.savedData))
-			} else {
-				_, err = os.ReadFile(file.Name())
-				require.ErrorIs(t, err, unix.EIO, test.name)
-			}
-		}
+func TestNextDaemonMarksNoFileThatAnotherMountHasRewritten(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		file := openFile(t, cluster.west+"/temporary", os.O_WRONLY|os.O_CREATE)
+		_, err := file.WriteString("lost")
+		require.NoError(t, err)
+		cluster.Fault(devcluster.Partition, "west-0")
+		cluster.Fault(devcluster.Kill, "west-0")
+		writeFile(t, cluster.east+"/temporary", []byte("rewritten"))
+		cluster.Fault(devcluster.Heal, "all")
+		require.ErrorIs(t, file.Close(), unix.EIO)
+
+		// This rename commits the mark first.
+		waitUntil(t, "the next daemon has a session", func() bool { return isPresent(file.Name()) })
+		require.NoError(t, os.Rename(file.Name(), cluster.west+"/file"))
+		requireContent(t, cluster.west+"/file", []byte("rewritten"))
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -30,7 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	result := &metrics{
 		ioErrors: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "kivo_mount_io_errors_total",
-			Help: "FUSE requests that failed with EIO.",
+			Help: "FUSE requests that failed with EIO, other than for the death of their caller.",
 		}, []string{"operation"}),
 		failedCloses: factory.NewCounter(prometheus.CounterOpts{
 			Name: "kivo_mount_failed_closes_total",
@@ -53,12 +52,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return result
 }
 
-func (metrics *metrics) observeRequest(opcode uint32, status fuse.Status, duration time.Duration) {
+func (metrics *metrics) observeRequest(opcode uint32, isIOError bool, duration time.Duration) {
 	if int(opcode) >= len(metrics.getDuration) {
 		opcode = 0
 	}
 	metrics.getDuration[opcode]().Observe(duration.Seconds())
-	if status == fuse.EIO {
+	if isIOError {
 		metrics.ioErrors.WithLabelValues(fusedev.GetOperation(opcode).Name).Inc()
 	}
 }

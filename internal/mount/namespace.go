@@ -151,7 +151,6 @@ func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string,
 		identity := handler.cache.getIdentity(input.Oldnodeid)
 		handler.cache.sizes.noteLockHolder(identity)
 		entry, err := handler.inodes.Link(handler.withCaller(&input.InHeader), handler.getInode(input.Oldnodeid), directory, name)
-		handler.recordRefusal(input.Pid, handler.getInode(input.Oldnodeid), client.Name{}, err)
 		if err != nil {
 			return entry, err
 		}

@@ -3,7 +3,6 @@ package mount
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kivane/kivo/client"
@@ -17,8 +16,6 @@ type node struct {
 	lastUse     time.Time
 	// saveTime is the last close or fsync of the descriptor that created the file.
 	saveTime time.Time
-	// creator is nil unless the file was created with O_EXCL.
-	creator atomic.Pointer[exclusiveCreator]
 	// mode and parent are from the last attributes seen.
 	mode   uint32
 	parent client.Inode
@@ -62,8 +59,7 @@ func (node *node) noteContent(attributes *client.Attributes, now time.Time) {
 func (node *node) isInUse(now time.Time) bool {
 	pages := &node.pages
 	return len(node.names) > 0 || len(pages.files) > 0 || pages.mapping.isLeasing || pages.dropped != nil ||
-		node.links.isRemoving(now) || node.size.loweringCount > 0 || node.truncation.isInProgress() || node.attributes.isRetained(now) ||
-		!node.isForgotten && node.creator.Load().expectsReopen(now)
+		node.links.isRemoving(now) || node.size.loweringCount > 0 || node.truncation.isInProgress() || node.attributes.isRetained(now)
 }
 
 // addName makes a recall of the inode revoke name too. It reports false if that would be unreliable for the request of reply.

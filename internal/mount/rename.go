@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"syscall"
 	"time"
 
@@ -25,12 +24,8 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	default:
 		return fuse.EINVAL
 	}
-	recordRefusal := func(err error) {
-		handler.recordRefusal(input.Pid, handler.aliases.GetInode(handler.names.GetInode(source)), client.Name{Directory: handler.getInode(input.NodeId), Name: oldName}, err)
-	}
 	if err := handler.checkWritable(); err != nil {
 		defer handler.noteDirectoryLocks(source.Directory, target.Directory)()
-		recordRefusal(errors.Join(err, handler.inodes.CheckLossesBelow(handler.ctx, handler.getInode(input.NodeId), oldName)))
 		return getStatus(err)
 	}
 	handler.cache.names.beginMutation(&handler.reply, source, target)
@@ -60,7 +55,6 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		err = rename(ctx)
 	}
 	if err != nil {
-		recordRefusal(err)
 		return getStatus(err)
 	}
 	moveSource(target)

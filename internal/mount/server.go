@@ -300,7 +300,8 @@ func (worker *worker) encodeStatus(unique uint64, status fuse.Status) int {
 // It reports false if it is too late for its pages, which must be read again.
 func (server *server) sendReply(worker *worker, call *interruptibleCall, message []byte) bool {
 	header := (*fuse.OutHeader)(unsafe.Pointer(&message[0]))
-	status := call.getFinalStatus(fuse.Status(-header.Status))
+	outcome := fuse.Status(-header.Status)
+	status := call.getFinalStatus(outcome)
 	if status == fuse.EIO && call.class == fusedev.ClassLockWait && server.isExiting.Load() {
 		// The next daemon resumes the wait, unless a signal ends it first.
 		<-call.ctx.Done()
@@ -325,7 +326,8 @@ func (server *server) sendReply(worker *worker, call *interruptibleCall, message
 	default:
 		server.writer.WriteReply(message)
 	}
-	server.fileSystem.metrics.observeRequest(call.opcode, status, time.Since(call.startTime))
+	// The EIO that a killed caller gets for an interrupted request is no failure of the mount.
+	server.fileSystem.metrics.observeRequest(call.opcode, status == fuse.EIO && outcome != fuse.EINTR, time.Since(call.startTime))
 	return true
 }
 

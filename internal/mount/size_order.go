@@ -37,8 +37,8 @@ type sizeOrder struct {
 // extension is a reply whose caller raises the size under the inode's lock when it wakes. No notification cancels that.
 type extension struct {
 	// written ends at the new size. Linux 7.3 drops its pages before it raises the size, and 6.1 does not.
-	written   byteRange
-	threadID  uint32
+	written  byteRange
+	threadID uint32
 	// isAnswered is set once the reply has been written.
 	isAnswered atomic.Bool
 }

@@ -23,6 +23,7 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 	}
 	// The kernel does not repeat a write-back, so its stores die with this daemon from now on. Until then the prefix says so.
 	_ = file.bufferChange(func() error {
+		file.recordWriteBack()
 		handler.prefix.Clear()
 		size, status = handler.serveWrite(input, data)
 		return nil
@@ -150,10 +151,8 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 	defer mapping.writes.Unlock()
 	if err := file.bufferChange(func() error {
 		if request.isAppend {
-			file.raiseChangeEnd(unknownEnd)
 			return handle.Append(handler.ctx, request.data)
 		}
-		file.raiseChangeEnd(request.getBytes().end)
 		if request.hold != nil {
 			return handle.WriteHeld(handler.ctx, request.hold, request.data, int64(request.offset))
 		}
@@ -172,8 +171,6 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 			// No page is dirty, and refreshAfterAppend drops the outdated ones.
 			return byteRange{}, nil
 		}
-	} else {
-		file.noteOverwrite(changed)
 	}
 	if request.isDirect {
 		return handler.cache.pages.noteDirectWrite(file.node, changed), nil

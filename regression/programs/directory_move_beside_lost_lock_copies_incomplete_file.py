@@ -34,7 +34,6 @@ def check(is_control: bool) -> None:
                 fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
             descriptor = os.open(source / "page", os.O_WRONLY | os.O_CREAT, 0o644)
             os.write(descriptor, FIRST_HALF)
-            os.fsync(descriptor)
             os.write(descriptor, SECOND_HALF)
             cluster.inject_fault("kill", "west-0")
             close_descriptor(descriptor)

@@ -8,12 +8,12 @@ Expected: each destination has its saved content or the whole upload. The contro
 import contextlib
 import fcntl
 import os
-import socket
 import subprocess
 import time
 from http.client import HTTPConnection
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_port
 
 UPLOAD_SIZE, SERVER_COUNT = 50000, 24
 RELEASE_DELAYS = (0.03, 0.06, 0.1, 0.13, 0.16, 0.2, 0.25, 0.3)
@@ -31,11 +31,6 @@ def start_upload(port: int, content: bytes) -> HTTPConnection:
     return connection
 
 
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
-
-
 def is_flushing(process_id: int) -> bool:
     with open(f"/proc/{process_id}/stack") as stack:
         return "fuse_flush" in stack.read()
@@ -49,7 +44,7 @@ def check(is_control: bool) -> None:
         signal_file = cleanup.enter_context(open(signal_path, "w"))
         servers = {}
         for _ in range(SERVER_COUNT):
-            port = find_free_port()
+            port = reserve_port()
             directory = cluster.europe / str(port)
             directory.mkdir()
             servers[port] = subprocess.Popen(

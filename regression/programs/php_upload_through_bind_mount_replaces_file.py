@@ -7,13 +7,13 @@ Expected: the destination has its saved content or the whole upload. The control
 
 import os
 import signal
-import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_port
 
 UPLOAD_SIZE = 50000
 HANDLER_SOURCE = """<?php echo move_uploaded_file($_FILES["image"]["tmp_name"], getenv("DESTINATION")) ? "stored" : "failed";"""
@@ -24,11 +24,6 @@ def send_upload(port: int, content: bytes) -> bytes:
     connection = HTTPConnection("127.0.0.1", port, timeout=90)
     connection.request("POST", "/", header + content + b"\r\n--separator--\r\n", {"Content-Type": "multipart/form-data; boundary=separator"})
     return connection.getresponse().read()
-
-
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def is_flushing(process_id: int) -> bool:
@@ -51,7 +46,7 @@ def check(is_control: bool) -> None:
         (cluster.europe / "cover").write_bytes(saved_content)
         handler = cluster.scratch / "upload.php"
         handler.write_text(HANDLER_SOURCE)
-        port = find_free_port()
+        port = reserve_port()
         temporary_directory = cluster.scratch / "tmp"
         temporary_directory.mkdir()
         cluster.run_command("mount", "--bind", cluster.europe / "tmp", temporary_directory)

@@ -1,6 +1,6 @@
 """shutil.move publishes a file that has lost writes if its process opens that file twice.
 
-Trigger: west's daemon is killed while a page has an unsaved write, and the program ignores the error of close. Then either another
+Trigger: west's daemon is killed while a page awaits its first save, and the program ignores the error of close. Then either another
 thread reads the page once during the move, or the page has a second hard link in the tree.
 Expected: no incomplete page at the destination. --control leaves the thread and the link out.
 """
@@ -31,7 +31,6 @@ def check(is_control: bool) -> None:
             (directory := cluster.west / name / "a/b").mkdir(parents=True)
             descriptors[name] = os.open(directory / "page", os.O_WRONLY | os.O_CREAT, 0o644)
             os.write(descriptors[name], FIRST_HALF)
-            os.fsync(descriptors[name])
             if name.startswith("link") and not is_control:
                 os.link(directory / "page", directory / "alias")
         for descriptor in descriptors.values():

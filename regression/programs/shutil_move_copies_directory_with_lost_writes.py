@@ -1,6 +1,6 @@
 """Python's shutil.move copies a directory after any error of its rename, and so publishes a file that has lost writes.
 
-Trigger: west's daemon is killed while `next/nested/page` has an unsaved write, and the program ignores the error of close.
+Trigger: west's daemon is killed while `next/nested/page` awaits its first save, and the program ignores the error of close.
 Expected: shutil.move fails, or the page is whole. --control leaves the kill out.
 """
 
@@ -18,7 +18,6 @@ def check(is_control: bool) -> None:
         (cluster.west / "next/nested").mkdir(parents=True)
         descriptor = os.open(cluster.west / "next/nested/page", os.O_WRONLY | os.O_CREAT, 0o644)
         os.write(descriptor, FIRST_HALF)
-        os.fsync(descriptor)
         os.write(descriptor, SECOND_HALF)
         if not is_control:
             cluster.inject_fault("kill", "west-0")

@@ -140,6 +140,9 @@ func (marker *Marker) endAttempt(inode volume.InodeID, pending *mark, err error)
 
 // IsPending reports whether inode has a mark that is not durable yet.
 func (marker *Marker) IsPending(inode volume.InodeID) bool {
+	if marker.pendingCount.Load() == 0 {
+		return false
+	}
 	marker.mu.Lock()
 	defer marker.mu.Unlock()
 	return marker.pending[inode] != nil

@@ -14,6 +14,7 @@ import (
 func newAttributeChange(size *uint64, attributes *metapb.AttributeChange, isBuffered bool) change {
 	return change{
 		isAtomic:   !isBuffered,
+		mayExtend:  size != nil && *size > 0,
 		isAccepted: func(batch *writebuffer.Batch) bool { return size == nil || batch.AcceptsTruncate(*size) },
 		apply: func(changed *commit) (int, *writebuffer.Pack) {
 			changed.IsBuffered = changed.IsBuffered || isBuffered
@@ -55,7 +56,7 @@ func (descriptor *Descriptor) Allocate(ctx context.Context, allocation *metapb.A
 		return syscall.ENOSPC
 	}
 	_, err := table.applyChange(ctx, descriptor.file.id, change{
-		isAtomic: true, descriptor: descriptor,
+		isAtomic: true, mayExtend: true, descriptor: descriptor,
 		waitForCommit: func(changed *commit) error { return changed.wait(ctx) },
 		apply: func(changed *commit) (int, *writebuffer.Pack) {
 			changed.batch.Allocate(allocation)

@@ -45,6 +45,7 @@ func (file *File) submitCreate(session *router.Session, lease *writelease.Lease,
 	first.create, first.isAtomic = create, true
 	first.batch.SetAttributes(&metapb.AttributeChange{AccessTime: timestamp, ModifyTime: timestamp, ChangeTime: timestamp})
 	first.setLease(lease)
+	file.awaitsFirstSave = true
 	file.chargeLocked(first, file.table.commitOverhead)
 	return file.startSyncLocked()
 }

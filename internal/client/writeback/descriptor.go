@@ -23,6 +23,8 @@ type Descriptor struct {
 	// changeCount counts the descriptor's own buffered changes. savedCount is a result of getChangeCount whose changes are durable.
 	changeCount, savedCount atomic.Uint64
 	isWriter                bool
+	// hasAddedBytes is File.hasAddedBytes for its own changes. File.mu guards it.
+	hasAddedBytes bool
 }
 
 // Open registers a descriptor of inode and then calls validate, so that no collection
@@ -80,7 +82,7 @@ func (descriptor *Descriptor) Sync(ctx context.Context) error {
 
 func (descriptor *Descriptor) save(ctx context.Context) error {
 	changeCount := descriptor.getChangeCount()
-	err := cmp.Or(descriptor.file.sync(ctx), descriptor.getLoss().report())
+	err := cmp.Or(descriptor.syncAndNoteSave(ctx), descriptor.getLoss().report())
 	if err == nil {
 		descriptor.savedCount.Store(changeCount)
 	}

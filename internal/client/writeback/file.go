@@ -45,13 +45,19 @@ type File struct {
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int
 	// origin is that of the latest lease with a buffered change or a pin.
-	origin Origin
+	origin origin
+	// awaitsFirstSave is set from the open of an empty file until bytes of it are saved.
+	awaitsFirstSave bool
+	// hasAddedBytes is set by the first change that may add bytes to an empty file.
+	hasAddedBytes bool
 }
 
 // change describes one call that modifies a File.
 type change struct {
 	// size bounds the bytes that apply adds.
 	size int
+	// mayExtend is set if the change can raise the size without data.
+	mayExtend bool
 	// isAccepted reports whether the change fits a batch that already has changes. Nil means always.
 	isAccepted func(*writebuffer.Batch) bool
 	// apply runs with File.mu held, and returns as writebuffer.Batch.Write does.

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/kivane/kivo/internal/client/writelease"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 var errLostByGateway = errors.New("writes to the file were lost before they reached this client")
@@ -17,6 +16,8 @@ type loss struct {
 	isTransient bool
 	// isReported is set once any call has returned err, and isReportedToDirectory once the move of a directory has.
 	isReported, isReportedToDirectory atomic.Bool
+	// unsavedSession is LossState.UnsavedSession, until a later save.
+	unsavedSession atomic.Uint64
 }
 
 // report is getError for a call that returns the result.
@@ -37,7 +38,9 @@ func (lost *loss) getError() error {
 // recordLossLocked runs before the lost commit finishes, so that whoever waits for it finds the loss.
 func (file *File) recordLossLocked(err error) {
 	table := file.table
-	file.setLoss(&loss{err: err, isTransient: isNoSpace(err)})
+	lost := &loss{err: err, isTransient: isNoSpace(err)}
+	lost.unsavedSession.Store(file.getUnsavedSessionLocked())
+	file.setLoss(lost)
 	table.metrics.losses.Inc()
 	table.config.Logger.Error("buffered changes of a file were lost; its fsync, close, rename and link fail", "inode", file.id, "error", err)
 	table.config.OnDiverged(file.id)
@@ -50,16 +53,6 @@ func (file *File) setLoss(lost *loss) {
 	// A descriptor that takes lost as known finds it in unsyncedLosses.
 	table.unsyncedLosses[file.id] = lost
 	file.loss.Store(lost)
-}
-
-// AddLoss records a loss of changes of inode that the client has never seen. The caller reports it itself, and calls Mark if none has.
-func (table *Table) AddLoss(inode volume.InodeID) {
-	file := table.acquireFile(inode)
-	defer table.releaseFile(file)
-	lost := &loss{err: errLostByGateway}
-	lost.isReported.Store(true)
-	file.sharedChangeCount.Add(1)
-	file.setLoss(lost)
 }
 
 // getLossSince returns the latest loss, or nil if that is known.
@@ -90,6 +83,11 @@ func (descriptor *Descriptor) checkChange(isWrite bool) error {
 // countChangeLocked attributes a buffered change to the descriptors whose close must report its loss.
 // The kernel writes the pages of a mapping through any descriptor.
 func (file *File) countChangeLocked(made *change, lease *writelease.Lease) {
+	if made.size > 0 || made.mayExtend {
+		if file.hasAddedBytes = true; made.descriptor != nil {
+			made.descriptor.hasAddedBytes = true
+		}
+	}
 	switch {
 	case made.isAtomic:
 		return

@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 
@@ -11,25 +12,59 @@ import (
 )
 
 // A loss is recorded in two places. The client reports it to its own callers (loss.go). The mark in the inode keeps every client
-// from renaming or linking the file. A mark carries the token of the lost changes, so the shard can order it among other clients' truncations.
+// from renaming or linking the file. A mark carries the token of the lost changes, so that the shard
+// can order it among other clients' truncations.
 
-// Origin identifies the write lease under which changes were buffered.
-type Origin struct{ Token, Session uint64 }
+// origin identifies the write lease under which changes were buffered.
+type origin struct{ token, session uint64 }
 
-// GetOrigin returns the origin of the latest buffered change or pin of inode, or the zero value.
-func (table *Table) GetOrigin(inode volume.InodeID) Origin {
+// LossState is what a successor needs to take over the losses of a file if the client dies.
+type LossState struct {
+	// IsUnsettled is set while a change is neither durable nor durably marked as lost.
+	IsUnsettled bool
+	// WriteToken is that of the latest lease with a buffered change or a pin, or 0 if it is unknown.
+	WriteToken uint64
+	// HasUnsyncedLoss is the result of Table.HasUnsyncedLoss.
+	HasUnsyncedLoss bool
+	// UnsavedSession is the session of the file's changes if none has been saved since it was empty, and otherwise 0.
+	UnsavedSession uint64
+}
+
+// GetLossState never waits.
+func (table *Table) GetLossState(inode volume.InodeID) LossState {
 	file := table.findFile(inode)
 	if file == nil {
-		return Origin{}
+		file = &File{table: table, id: inode}
 	}
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	return file.origin
+	return LossState{
+		IsUnsettled:     file.getFirstLocked() != nil || table.marks.IsPending(inode),
+		WriteToken:      file.origin.token,
+		HasUnsyncedLoss: table.HasUnsyncedLoss(inode),
+		UnsavedSession:  file.getUnsavedSessionLocked(),
+	}
+}
+
+// AddLoss records a loss of changes of inode that the client has never seen, and marks an unsettled file. The caller reports it itself.
+func (table *Table) AddLoss(inode volume.InodeID, state LossState) {
+	file := table.acquireFile(inode)
+	defer table.releaseFile(file)
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	lost := &loss{err: errLostByGateway}
+	lost.isReported.Store(true)
+	lost.unsavedSession.Store(state.UnsavedSession)
+	file.sharedChangeCount.Add(1)
+	file.setLoss(lost)
+	if state.IsUnsettled {
+		table.marks.Add(inode, cmp.Or(state.WriteToken, lostwrites.UnknownToken))
+	}
 }
 
 func (file *File) noteLeaseLocked(lease *writelease.Lease) {
-	if lease.Token() > file.origin.Token {
-		file.origin = Origin{Token: lease.Token(), Session: uint64(lease.Session().ID())}
+	if lease.Token() > file.origin.token {
+		file.origin = origin{token: lease.Token(), session: uint64(lease.Session().ID())}
 	}
 }
 
@@ -59,29 +94,29 @@ func (table *Table) sendMark(inode volume.InodeID, token uint64) error {
 	return err
 }
 
-// Mark is what the shard knows of a file's lost writes.
-type Mark struct {
-	IsSet bool
-	// WriterSessions is metapb.NamespaceResult.WriterSessions.
-	WriterSessions []uint64
+// storedMark is what the shard knows of a file's lost writes.
+type storedMark struct {
+	isSet bool
+	// writerSessions is metapb.NamespaceResult.WriterSessions.
+	writerSessions []uint64
 }
 
-// ReadMark commits the pending mark of inode, and then asks its shard. It takes a commit.
-func (table *Table) ReadMark(ctx context.Context, inode volume.InodeID) (Mark, error) {
+// readMark commits the pending mark of inode, and then asks its shard. It takes a commit.
+func (table *Table) readMark(ctx context.Context, inode volume.InodeID) (storedMark, error) {
 	if err := table.marks.Commit(ctx, inode); err != nil {
-		return Mark{}, err
+		return storedMark{}, err
 	}
 	// The query changes no entry, so any ID other than 0 is valid.
 	query := &metapb.Write{Inode: uint64(inode), Writer: &metapb.WriterUpdate{Id: 1, RequiresCompleteness: true}}
 	session, _ := table.config.GetSession()
 	result, err := table.executeWrite(ctx, session, query)
 	if result.GetErrno() == uint32(syscall.EIO) {
-		return Mark{IsSet: true, WriterSessions: result.GetWriterSessions()}, nil
+		return storedMark{isSet: true, writerSessions: result.GetWriterSessions()}, nil
 	}
-	return Mark{}, err
+	return storedMark{}, err
 }
 
 func (table *Table) isComplete(ctx context.Context, inode volume.InodeID) (bool, error) {
-	mark, err := table.ReadMark(ctx, inode)
-	return err == nil && !mark.IsSet, err
+	mark, err := table.readMark(ctx, inode)
+	return err == nil && !mark.isSet, err
 }

@@ -74,22 +74,9 @@ func (table *Table) ReportLosses() error {
 	return errors.Join(failures...)
 }
 
-// DirectoryLossError refuses the move of a directory that contains the incomplete files Inodes.
-type DirectoryLossError struct {
-	Inodes []volume.InodeID
-	// Err is the cause of the first file's loss.
-	Err error
-}
-
-func (err *DirectoryLossError) Error() string {
-	return fmt.Sprintf("buffered changes of inode %d in the directory were lost: %v", err.Inodes[0], err.Err)
-}
-func (err *DirectoryLossError) Unwrap() error { return err.Err }
-
 // ReportLossesToDirectory fails if isInside holds for files that still lack writes, whose loss neither Sync nor this has reported.
-// With isDryRun, that failure does not count as a report.
-func (table *Table) ReportLossesToDirectory(ctx context.Context, isDryRun bool, isInside func(volume.InodeID) (bool, error)) error {
-	var failure DirectoryLossError
+func (table *Table) ReportLossesToDirectory(ctx context.Context, isInside func(volume.InodeID) (bool, error)) error {
+	var failure error
 	losses := table.copyUnsyncedLosses()
 	for _, inode := range slices.Sorted(maps.Keys(losses)) {
 		lost := losses[inode]
@@ -107,16 +94,11 @@ func (table *Table) ReportLossesToDirectory(ctx context.Context, isDryRun bool, 
 		} else if isComplete {
 			table.forgetLoss(inode, lost)
 		} else {
-			failure.Inodes, failure.Err = append(failure.Inodes, inode), cmp.Or(failure.Err, lost.report())
-			if !isDryRun {
-				defer lost.isReportedToDirectory.Store(true)
-			}
+			failure = cmp.Or(failure, fmt.Errorf("buffered changes of inode %d in the directory were lost: %w", inode, lost.report()))
+			defer lost.isReportedToDirectory.Store(true)
 		}
 	}
-	if failure.Err == nil {
-		return nil
-	}
-	return &failure
+	return failure
 }
 
 // HasUnsyncedLosses reports whether HasUnsyncedLoss holds for any file.

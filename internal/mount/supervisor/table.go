@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -51,8 +50,6 @@ type tableLayout struct {
 	rootInode atomic.Uint64
 	// isStopping is set once the supervisor will start no further daemon.
 	isStopping atomic.Bool
-	// writerID is random, and 0 until the first daemon has asked for it.
-	writerID atomic.Uint64
 	// nextScan is when the watchdog reads the deadlines next, at the latest. It is 0 once the daemon has asked for a scan.
 	nextScan atomic.Int64
 	slots    [MaxHandleCount]Slot
@@ -73,12 +70,10 @@ type Slot struct {
 	IsLost atomic.Bool
 	// HasUnsyncedLoss is set while the file has lost writes that no fsync has reported. The slot then outlives its descriptor.
 	HasUnsyncedLoss atomic.Bool
-	// ChangeEnd is at least the size to which the descriptor's changes have extended the file, including lost ones.
-	ChangeEnd atomic.Uint64
-	// IsExclusiveCreator is set if the process of CreatorID and CreatorStartTicks has created the file with O_EXCL.
-	IsExclusiveCreator atomic.Bool
-	CreatorID          atomic.Uint32
-	CreatorStartTicks  atomic.Uint64
+	// WriteToken is the highest client.InheritedState.WriteToken of the accepted changes that keep the slot dirty, or 0 if there are none.
+	WriteToken atomic.Uint64
+	// UnsavedSession is client.InheritedState.UnsavedSession.
+	UnsavedSession atomic.Uint64
 	// pageDeadline is when the kernel must stop serving the node's pages, or 0 if it has none.
 	pageDeadline atomic.Int64
 }
@@ -170,12 +165,6 @@ func (table *HandleTable) GetRootInode() uint64 { return table.layout.rootInode.
 // SetRootInode records the inode of the mount's root.
 func (table *HandleTable) SetRootInode(inode uint64) { table.layout.rootInode.Store(inode) }
 
-// GetWriterID returns a random number, other than 0, that is the same for all daemons of the mount.
-func (table *HandleTable) GetWriterID() uint64 {
-	table.layout.writerID.CompareAndSwap(0, rand.Uint64()|1)
-	return table.layout.writerID.Load()
-}
-
 // SetPageDeadline has the supervisor drop the pages of the slot's node from deadline on. Calls must not be concurrent.
 func (table *HandleTable) SetPageDeadline(slot *Slot, deadline time.Time) {
 	reading := table.getReading(deadline)
@@ -195,8 +184,8 @@ func (slot *Slot) Free() {
 	slot.IsDirty.Store(false)
 	slot.IsLost.Store(false)
 	slot.HasUnsyncedLoss.Store(false)
-	slot.ChangeEnd.Store(0)
-	slot.IsExclusiveCreator.Store(false)
+	slot.WriteToken.Store(0)
+	slot.UnsavedSession.Store(0)
 	slot.ClearPageDeadline()
 	slot.NodeID.Store(0)
 }

@@ -4,15 +4,11 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/kivane/kivo/internal/tools/verify/history"
 )
 
 // A mount reports a lost write to later calls, however long after the fault they come.
-
-// copyRefusalTime is how long a process cannot open a file below a refused directory, from its first attempt.
-const copyRefusalTime = time.Minute
 
 func isExcusedFailure(run *history.History, o *operation) bool {
 	return o.Outcome == history.Failed && (isImpaired(run.Faults, o, o.Start, o.End) || isRefusedByFullVolume(run.Faults, o))
@@ -54,36 +50,24 @@ func isReportedByFsync(run *history.History, lost, o *operation) bool {
 }
 
 // mayRefuseIncompleteTree reports whether o is the first refused rename of the relocated tree since a fault
-// made a write in it fail on that mount, or an open of the written file within copyRefusalTime of the first since such a rename.
-// An fsync that reports the loss ends the first excuse, and a save of the file after the rename ends the second.
+// made a write in it fail on that mount. An fsync that reports the loss ends that excuse.
 func mayRefuseIncompleteTree(run *history.History, o *operation) bool {
-	if o.Workload != history.Relocated || !strings.HasSuffix(o.Error, syscall.EIO.Error()) {
+	if o.Workload != history.Relocated || o.Kind != history.Stage || !strings.HasSuffix(o.Error, syscall.EIO.Error()) {
 		return false
 	}
 	earlier := filterOperations(run.Operations, func(other *operation) bool {
-		return other != o && other.Outcome == history.Failed && other.Mount == o.Mount && other.Workload == o.Workload && other.Start < o.End
+		return other != o && other.Mount == o.Mount && other.Workload == o.Workload && other.Start < o.End
 	})
-	isFirstSince := func(cause *operation, tolerance time.Duration) bool {
-		return !slices.ContainsFunc(earlier, func(other *operation) bool {
-			return other.Kind == o.Kind && other.Key == o.Key && !isExcusedFailure(run, other) && cause.End < other.Start && other.End.Add(tolerance) < o.Start
-		})
-	}
 	return slices.ContainsFunc(earlier, func(lost *operation) bool {
 		switch {
 		case lost.Kind != history.Write || strings.HasPrefix(lost.Error, "open ") || !isExcusedFailure(run, lost):
 			return false
 		case strings.HasPrefix(lost.Error, "write ") && isOutOfSpace(lost) && !strings.Contains(lost.Error, "\n"):
 			return false // Only the write itself was refused.
-		case o.Kind == history.Stage:
-			return isFirstSince(lost, 0) && !isReportedByFsync(run, lost, o) && !slices.ContainsFunc(run.Operations, func(rename *operation) bool {
-				return rename.Kind == o.Kind && rename.Workload == o.Workload && rename.Mount == o.Mount && rename.IsSuccessful() &&
-					lost.End < rename.Start && rename.End < o.Start
-			})
 		}
-		return o.Kind == history.Read && o.Key == lost.Key && strings.HasPrefix(o.Error, "open ") && slices.ContainsFunc(earlier, func(rename *operation) bool {
-			return rename.Kind == history.Stage && strings.HasSuffix(rename.Error, syscall.EIO.Error()) &&
-				lost.Start < rename.End && isFirstSince(rename, copyRefusalTime) && !isReportedByFsync(run, lost, rename) &&
-				!slices.ContainsFunc(listLaterWrites(run, lost, rename.End, o.Start), (*operation).IsSuccessful)
+		return !isReportedByFsync(run, lost, o) && !slices.ContainsFunc(earlier, func(rename *operation) bool {
+			hasEndedExcuse := rename.IsSuccessful() || rename.Outcome == history.Failed && !isExcusedFailure(run, rename)
+			return rename.Kind == o.Kind && hasEndedExcuse && lost.End < rename.Start && rename.End < o.Start
 		})
 	})
 }

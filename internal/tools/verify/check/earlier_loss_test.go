@@ -59,8 +59,7 @@ func TestIncompleteTreeMayBeRefusedOnlyOnce(t *testing.T) {
 		Operations: append([]*operation{newFailure(0, history.Write, "file", "close"), rename, open}, unexcused...),
 	}
 	require.True(t, mayRefuseIncompleteTree(run, rename))
-	require.True(t, mayRefuseIncompleteTree(run, open))
-	require.True(t, mayRefuseIncompleteTree(run, newFailure(4, history.Read, "file", "open")))
+	require.False(t, mayRefuseIncompleteTree(run, open), "a file with saved bytes can always be read")
 	for _, o := range unexcused {
 		require.False(t, mayRefuseIncompleteTree(run, o), o)
 	}
@@ -77,20 +76,19 @@ func TestIncompleteTreeMayBeRefusedOnlyOnce(t *testing.T) {
 	require.False(t, mayRefuseIncompleteTree(run, rename), "no write was lost")
 }
 
-func TestFsyncAndSaveEndTheExcusesOfAnIncompleteTree(t *testing.T) {
+func TestFsyncEndsTheExcuseOfAnIncompleteTree(t *testing.T) {
 	for _, test := range []struct {
-		name                           string
-		faultKind, method, failedCall  string
-		start                          time.Duration
-		isRenameExcused, isOpenExcused bool
+		name                          string
+		faultKind, method, failedCall string
+		start                         time.Duration
+		isRenameExcused               bool
 	}{
-		{"reporting fsync", "kill-mount", history.MethodFsync, "sync", time.Minute, false, false},
-		{"successful fsync", "kill-mount", history.MethodFsync, "", time.Minute, false, false},
-		{"fsync during a partition", "partition-mount", history.MethodFsync, "sync", 5 * time.Second, false, false},
-		{"fsync during a restart", "kill-mount", history.MethodFsync, "sync", 5 * time.Second, true, true},
-		{"failure before the fsync", "kill-mount", history.MethodFsync, "open", time.Minute, true, true},
-		{"save before the rename", "kill-mount", "close", "", time.Minute, true, true},
-		{"save after the rename", "kill-mount", "close", "", 150 * time.Second, true, false},
+		{"reporting fsync", "kill-mount", history.MethodFsync, "sync", time.Minute, false},
+		{"successful fsync", "kill-mount", history.MethodFsync, "", time.Minute, false},
+		{"fsync during a partition", "partition-mount", history.MethodFsync, "sync", 5 * time.Second, false},
+		{"fsync during a restart", "kill-mount", history.MethodFsync, "sync", 5 * time.Second, true},
+		{"failure before the fsync", "kill-mount", history.MethodFsync, "open", time.Minute, true},
+		{"save before the rename", "kill-mount", "close", "", time.Minute, true},
 	} {
 		newOperation := func(start time.Duration, kind history.Kind, key, method, failedCall string) *operation {
 			o := &operation{
@@ -110,6 +108,6 @@ func TestFsyncAndSaveEndTheExcusesOfAnIncompleteTree(t *testing.T) {
 			},
 		}
 		require.Equal(t, test.isRenameExcused, mayRefuseIncompleteTree(run, rename), test.name)
-		require.Equal(t, test.isOpenExcused, mayRefuseIncompleteTree(run, open), test.name)
+		require.False(t, mayRefuseIncompleteTree(run, open), test.name)
 	}
 }
