@@ -19,7 +19,7 @@ const (
 	statBlockSize = 512
 	// usageBlockSize is the unit of statfs.
 	usageBlockSize = 4096
-	// reportedInodeCount is f_files and f_ffree. Only space limits the number of files.
+	// reportedInodeCount is f_files. Only space limits the number of files.
 	reportedInodeCount = 1 << 48
 	permissionBits     = 0o7777
 )
@@ -189,7 +189,7 @@ func (handler *handler) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.St
 		Bfree:   usage.AvailableSize / usageBlockSize,
 		Bavail:  usage.AvailableSize / usageBlockSize,
 		Files:   reportedInodeCount,
-		Ffree:   reportedInodeCount,
+		Ffree:   reportedInodeCount - handler.inodes.CountInodes(handler.ctx),
 		Bsize:   usageBlockSize,
 		Frsize:  usageBlockSize,
 		NameLen: volume.MaxNameSize,
