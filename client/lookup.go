@@ -221,7 +221,9 @@ func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Q
 	if err != nil {
 		return Attributes{}, err
 	}
-	return decodeLeasedAttributes(overlay.Apply(base.Attributes), base), nil
+	attributes := decodeLeasedAttributes(overlay.Apply(base.Attributes), base)
+	attributes.HasBufferedData = overlay.HasData()
+	return attributes, nil
 }
 
 // decodeLeasedAttributes is decodeAttributes with the leases of view.

@@ -34,6 +34,8 @@ type Attributes struct {
 	// IsResized is set for good once a file has been appended to, shortened, or extended by a later writer than its first.
 	// A cache should expect its size to change again. It is never set before cluster version 4.
 	IsResized bool
+	// HasBufferedData is set if the attributes include writes that are not committed. Their commit raises ChangeTime.
+	HasBufferedData bool
 	// ValidUntil is the end of the lease. Until then the attributes may be
 	// cached, unless [CacheObserver] cancels them. It is zero without a lease.
 	ValidUntil time.Time

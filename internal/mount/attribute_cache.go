@@ -43,7 +43,8 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	} else {
 		node.size.noteSize(attributes.Size)
 	}
-	if isUnchanged && !state.isPending && !isForced && !isRemoving && isLeasedAs(inode, attributes) {
+	// A stat must reach commitForStat while the file has buffered data.
+	if isUnchanged && !state.isPending && !isForced && !isRemoving && !attributes.HasBufferedData && isLeasedAs(inode, attributes) {
 		timeout = cache.grantTimeoutLocked(reply, getInodeKey(inode), attributes.ValidUntil, now)
 	}
 	if timeout > 0 {

@@ -37,6 +37,9 @@ func (summary *Summary) Add(batch *Batch) {
 // IsEmpty reports whether no batch has been added.
 func (summary *Summary) IsEmpty() bool { return summary.change == nil }
 
+// HasData reports whether a batch has written bytes.
+func (summary *Summary) HasData() bool { return summary.writtenSize > 0 }
+
 // GetSize returns the size of a file whose committed size is baseSize.
 func (summary *Summary) GetSize(baseSize uint64) uint64 {
 	if summary.isTruncated {
