@@ -4,7 +4,7 @@
 - **Symptom.** A mount was cut off for good within 2 s of a write and its `fsync`, or while it had the file mapped. `rename` and `link` of that file failed with `EIO`
   on every mount until it was truncated to 0, also after another mount had written to it. Reading and copying worked. 4f320e9 renamed it.
   That test also saw the refusal once after a clean stop of a mount that still had the file mapped, and for about 5 s after a kill of the daemon.
-- **Cause.** The writer's [registration](../docs/write-leases.md#registered-writers) outlived `fsync`, so the cluster could not tell whether more writes were accepted after it.
+- **Cause.** The writer's [registration](bug-unregistered-writers.md) outlived `fsync`, so the cluster could not tell whether more writes were accepted after it.
 - **Fix.** `fsync`, an unlock and an `O_SYNC` write end the registration behind their commits, as `close` does. It stays while another call is buffering a change, which a loop of `fsync` would otherwise starve.
   A first attempt was dropped because it doubled the time of a database commit and did nothing for mappings. Neither is a reason to keep a false error.
 - **Open.** A store to a mapping needs no request, so the cluster sees the same messages whether or not one followed the last `msync`. A mapped file must stay registered:
