@@ -131,6 +131,9 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	if err := handler.checkWritable(); err != nil {
 		return client.Attributes{}, err
 	}
+	if err := handler.checkSetGroupID(input, inode); err != nil {
+		return client.Attributes{}, err
+	}
 	change := decodeAttributeChange(input)
 	clearsPrivileges := input.Valid&fuse.FATTR_KILL_SUIDGID != 0
 	if number, hasFile := input.GetFh(); hasFile && change.Size != nil {

@@ -215,6 +215,10 @@ func testUnknownPrivileges(t *testing.T, cluster *testCluster) {
 	makeDirectory := func() error { return unix.Mkdirat(directory, "own", 0o755) }
 	require.ErrorIs(t, runOnOwnThread(becomeGroupMember, makeDirectory), unix.EACCES)
 	require.NoError(t, runOnOwnThread(becomePrimaryGroupMember, makeDirectory))
+	setGroupID := func() error { return unix.Fchmodat(directory, "own", 0o2775, 0) }
+	require.ErrorIs(t, runOnOwnThread(becomeGroupMember, setGroupID), unix.EPERM)
+	require.NoError(t, runOnOwnThread(becomePrimaryGroupMember, setGroupID))
+	require.EqualValues(t, unix.S_IFDIR|0o2775, getStatus(t, cluster.east+"/own").Mode)
 }
 
 func createFileAt(directory int, name string, flags int) error {

@@ -2,13 +2,16 @@ package mount
 
 import (
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/time/rate"
 
+	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // The daemon changes a file only for a call that it can identify. Requests omit the caller's groups, capabilities and
@@ -73,4 +76,17 @@ func (worker *worker) refuseHiddenCaller(header *fuse.InHeader, size int) int {
 // mayHaveEntry reports whether the kernel may have an entry for name, which it would detach from its mounts after EACCES.
 func (handler *handler) mayHaveEntry(directoryID uint64, name string) bool {
 	return handler.isRestart || handler.names.HasEvictedNames() || handler.getResolvedInode(handler.getName(directoryID, name)) != 0
+}
+
+// checkSetGroupID refuses a mode whose set-group-ID bit the commit would drop only because the caller's groups are hidden.
+// setattr_prepare has already removed the bit from the request of a caller that the kernel knows to be outside the group.
+func (handler *handler) checkSetGroupID(input *fuse.SetAttrIn, inode client.Inode) error {
+	if mode, hasMode := input.GetMode(); !hasMode || mode&syscall.S_ISGID == 0 || threadinfo.ReadStatus(input.Pid) != "" {
+		return nil
+	}
+	current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.GetInode(inode))
+	if err == nil && current.GID != input.Caller.Gid {
+		return syscall.EPERM
+	}
+	return err
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/tools/devcluster"
 )
 
 // TestOperations changes the volume in one region and checks the result in another.
@@ -288,7 +289,7 @@ func testMountErrors(t *testing.T, cluster *testCluster) {
 		"expected at least":      {mountPoint, "--cache-size", "1"},
 	} {
 		common := []string{"mount", "--detach", "--log-file", os.DevNull, "--config", cluster.ClientConfigs["west"]}
-		output, err := exec.Command(cluster.Executable, append(common, arguments...)...).CombinedOutput()
+		output, err := exec.Command(cluster.Executable, slices.Concat(common, devcluster.GetMountFlags(), arguments)...).CombinedOutput()
 		require.Error(t, err)
 		assert.Contains(t, string(output), expected)
 		assert.False(t, supervisor.IsMountPoint(mountPoint))

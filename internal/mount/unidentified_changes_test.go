@@ -80,7 +80,10 @@ func testWriteAtOutdatedSize(t *testing.T, cluster *testCluster, write flaggedWr
 			require.Equal(t, -int64(unix.ESTALE), result, test.saved)
 			require.NoError(t, writer.Sync())
 			requireContent(t, cluster.europe+name, []byte(test.saved))
-			getStatus(t, writer.Name())
+			// Before Linux 6.6 this descriptor writes through the page cache, and a refusal then leaves the kernel's size.
+			if openFlags == os.O_RDWR {
+				getStatus(t, writer.Name())
+			}
 			result = write(t, writer, []byte("west"), 1, unix.RWF_APPEND)
 		}
 		require.EqualValues(t, 4, result, test.saved)
