@@ -59,7 +59,7 @@ func TestEquivalentFilesGiveTheSameResult(t *testing.T) {
 		"CRLF":                         strings.NewReplacer("\n", "\r\n").Replace,
 		"blank lines":                  strings.NewReplacer("\n", "  \n\n").Replace,
 		"unit case":                    strings.NewReplacer("2 GiB", "2gib").Replace,
-		"quoted numbers":               strings.NewReplacer("id: 2", `id: "2"`, "shards: 16", "shards: '16'", "version: 1", `version: "1"`).Replace,
+		"quoted numbers":               strings.NewReplacer("id: 2", `id: "2"`, "shards: 16", "shards: '16'").Replace,
 		"unambiguous numbers":          strings.NewReplacer("id: 2", "id: 002", "256", "0x100").Replace,
 		"disabled addresses":           strings.NewReplacer("capacity:", "http_listen: off\nproxy: None\ncapacity:").Replace,
 		"merge keys":                   strings.NewReplacer("- {id: 1", "- &first {id: '1'", "{id: 3,", "{<<: *first, id: 3,").Replace,

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -48,5 +49,5 @@ func TestUnknownTableVersionIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	table.layout.version++
 	_, err = mapHandleTable(table.file, table.Locks)
-	assert.ErrorContains(t, err, "version 4, expected 3")
+	assert.ErrorContains(t, err, fmt.Sprintf("version %d, expected %d", tableVersion+1, tableVersion))
 }

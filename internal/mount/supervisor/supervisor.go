@@ -118,7 +118,8 @@ func (supervisor *supervisor) createMount() (err error) {
 		return errors.Join(err, supervisor.table.Close())
 	}
 	supervisor.table.layout.resume.deviceNumber = supervisor.mount.deviceNumber
-	if err := supervisor.table.persistLocks(GetLockRecordPath(options.MountPoint, options.StateFile), supervisor.mount.deviceNumber); err != nil {
+	recordPath := GetLockRecordPath(options.MountPoint, options.StateFile)
+	if err := supervisor.table.persistLocks(recordPath, supervisor.mount.deviceNumber); err != nil {
 		options.Logger.Warn("locks are recorded only in memory, so a later mount will not stop their holders from writing", "error", err)
 	}
 	return nil

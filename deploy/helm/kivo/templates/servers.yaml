@@ -62,7 +62,8 @@ spec:
           args:
             - |
               {{- range $name, $value := . }}
-              echo {{ include "kivo.formatNumber" $value | squote }} >/proc/sys/{{ replace "." "/" $name }} || echo "cannot set {{ $name }}" >&2
+              {{- $text := include "kivo.formatNumber" $value }}
+              echo {{ $text | squote }} >/proc/sys/{{ replace "." "/" $name }} || echo "cannot set {{ $name }}" >&2
               {{- end }}
           securityContext: {privileged: true, runAsNonRoot: false, runAsUser: 0}
       {{- end }}
