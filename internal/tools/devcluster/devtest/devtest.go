@@ -91,14 +91,23 @@ type Cluster struct {
 // on a mount could block the garbage collector, and with it the proxies.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
+	return StartExecutable(t, "", flags...)
+}
+
+// StartExecutable is Start with another kivo binary than this checkout's, unless executable is empty.
+func StartExecutable(t testing.TB, executable string, flags ...string) *Cluster {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("dev clusters do not run with -short")
 	}
 	if !strings.Contains(strings.ReplaceAll(strings.Join(flags, " "), "=", " "), "--mounts-per-region 0") {
 		RequireFUSE(t)
 	}
+	if executable == "" {
+		executable = GetExecutable(t)
+	}
 	directory := filepath.Join(t.TempDir(), "cluster")
-	cluster := &Cluster{Layout: &devcluster.Layout{Directory: directory}, Executable: GetExecutable(t), t: t}
+	cluster := &Cluster{Layout: &devcluster.Layout{Directory: directory}, Executable: executable, t: t}
 	t.Cleanup(func() {
 		assert.NoError(t, devcluster.Down(context.WithoutCancel(t.Context()), directory))
 		cluster.printLogsOnFailure()
