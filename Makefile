@@ -11,8 +11,9 @@ GUEST_COUNT ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 # Each script runs a cluster that holds leases in real time.
 REGRESSION_JOB_COUNT ?= $(shell echo $$((($$(nproc) + 1) / 2)))
 SEEDS ?= 0-2999
+PREVIOUS_RELEASE ?= bin/previous-release/kivo
 
-.PHONY: build test simulate test-short test-race test-race-mount test-guest test-regression demo install lint generate dist clean
+.PHONY: build test simulate test-short test-race test-race-mount test-guest test-regression test-upgrade demo install lint generate dist clean
 
 build:
 	$(BUILD) -ldflags='$(LDFLAGS)' -o bin/kivo ./cmd/kivo
@@ -46,6 +47,13 @@ test-guest:
 # Runs the script of each fixed or open bug. Requires root. See regression/README.md.
 test-regression: build
 	regression/run.py --jobs $(REGRESSION_JOB_COUNT)
+
+# Runs clusters that mix this build with the binary PREVIOUS_RELEASE, which by default is built from the Git history.
+test-upgrade: $(PREVIOUS_RELEASE)
+	$(TEST) -run '$(RUN)' $(FLAGS) ./internal/testing/upgradetest -args -previous-release $(abspath $(PREVIOUS_RELEASE))
+
+bin/previous-release/kivo: scripts/build-previous-release.sh
+	scripts/build-previous-release.sh $@
 
 demo: build
 	bin/kivo dev demo
