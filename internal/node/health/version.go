@@ -55,5 +55,6 @@ func (cluster *Status) addVersionMessages(logVersion volume.ClusterVersion) {
 	if cluster.IsFinalizationPending {
 		warning = fmt.Sprintf("finalization is pending: every node supports cluster version %d; run `kivo upgrade finalize`", newest)
 	}
-	cluster.Warnings = append(cluster.Warnings, warning)
+	// The text output lists only the first warnings.
+	cluster.Warnings = append([]string{warning}, cluster.Warnings...)
 }
