@@ -162,6 +162,10 @@ func (handler *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		handler.prefix.Clear()
 		return
 	}
+	// A thread that was killed during an append shows that call in /proc until it has exited.
+	if split := handler.splitAppends.get(file.inode); split != nil && split.file == file {
+		handler.finishSplitAppend(split)
+	}
 	handler.releaseFileLocks(file)
 	if handle := file.handle.Load(); handle != nil {
 		_ = file.checkMapping(handler.ctx) // A mapping lock must not be granted after the unlock.

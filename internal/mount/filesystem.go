@@ -36,6 +36,7 @@ type fileSystem struct {
 	// lockWaiters has one element for each blocking lock request in progress.
 	lockWaiters   chan struct{}
 	lockRefreshes lockRefreshes
+	splitAppends  splitAppendTable
 	mappedWrites  mappedWrites
 	startTime     time.Time
 	// These log the refusals of hidden callers, and of ambiguous writes and truncations.

@@ -36,8 +36,6 @@ type openFile struct {
 	endRetention func()
 	// hasClearedCapabilities is set once the file is known to have no security.capability.
 	hasClearedCapabilities atomic.Bool
-	// splitAppend is nil unless another part of an append may follow the last write.
-	splitAppend atomic.Pointer[splitAppend]
 	// mappingLockDone is nil until the first write-back, and is closed when the mapping lock is granted or refused.
 	mappingLockDone  atomic.Pointer[chan struct{}]
 	isMappingRefused atomic.Bool
@@ -51,6 +49,7 @@ type openFile struct {
 	isDirect          bool
 	isDropUnconfirmed bool
 	isReleased        bool
+	tailReader        tailReader
 
 	// mu orders the updates of slot, and guards the fields below.
 	mu sync.Mutex
@@ -86,18 +85,22 @@ func (file *openFile) getHandle(ctx context.Context, fileSystem *fileSystem) (*c
 
 // bufferChange runs change, and marks the file as dirty until a later save succeeds.
 func (file *openFile) bufferChange(change func() error) error {
+	file.beginChange()
+	defer file.endChange()
+	return change()
+}
+
+func (file *openFile) beginChange() {
 	file.mu.Lock()
+	defer file.mu.Unlock()
 	file.startedChanges++
 	file.slot.IsDirty.Store(true)
-	file.mu.Unlock()
-	err := change()
+}
+
+func (file *openFile) endChange() {
 	file.mu.Lock()
+	defer file.mu.Unlock()
 	file.finishedChanges++
-	if err == nil {
-		file.recordChangeLocked(false)
-	}
-	file.mu.Unlock()
-	return err
 }
 
 // saveChanges runs save, and marks the file as clean if that covered every change.

@@ -40,6 +40,9 @@ func (server *server) runMaintenance(ctx context.Context) {
 		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime)
 		recordCount += fileSystem.files.settleFiles(fileSystem.isSettled)
 		renewer.renewFiles(ctx)
+		if fileSystem.splitAppends.count.Load() > 0 {
+			renewer.goroutines.Go(fileSystem.finishEndedAppends)
+		}
 		if now.Sub(activeTime) < idleTime {
 			continue
 		}

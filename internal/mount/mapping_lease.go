@@ -43,6 +43,8 @@ type mappingState struct {
 
 	// fileCount counts the open files that allow a shared writable mapping.
 	fileCount int
+	// mapperThreads holds threads that have opened or filled the file while fileCount was positive.
+	mapperThreads map[uint32]bool
 	// lease is nil unless it is held. isLeasing is set while runMappingLeases runs.
 	lease     *mappingLease
 	isLeasing bool
@@ -84,6 +86,8 @@ type mappingLease struct {
 	validity   pageValidity
 	// hasMappableFill is set by a READ on a file that allows a shared writable mapping.
 	hasMappableFill bool
+	// undroppedPages holds the pages whose drop a write has not awaited, until they are filled again; see [pageCache.tryDropLastPage].
+	undroppedPages []byteRange
 	// checkedSize is a size that the file has had under the lease.
 	checkedSize uint64
 }
@@ -236,6 +240,7 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 			cache.mu.Unlock()
 			if isRecalled {
 				lease.waitForPageUse()
+				cache.mappings.waitForForeignReads(lease)
 			}
 			fileSystem.evictPages(lease)
 			pin.Release()
@@ -311,7 +316,10 @@ func (cache *mappingCache) releaseLeases(ctx context.Context) {
 }
 
 func (mapping *mappingState) endUnusedLeaseLocked() {
-	if mapping.lease != nil && mapping.fileCount == 0 {
+	if mapping.fileCount > 0 {
+		return
+	}
+	if mapping.mapperThreads = nil; mapping.lease != nil {
 		mapping.lease.startEvictionLocked()
 	}
 }
@@ -328,7 +336,9 @@ func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 	if mayBeDirty {
 		lease.fills.Wait()
 		time.Sleep(fillUseTime)
+		finishWatch := fileSystem.watchForeignReads(lease)
 		cache.mappings.dropPages(lease)
+		finishWatch()
 		cache.mappings.waitForCopiedPages(lease)
 	}
 	mapping.writeBacks.Lock()

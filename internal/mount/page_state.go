@@ -38,6 +38,8 @@ type pageState struct {
 	knownSize    uint64
 	hasKnownSize bool
 	mapping      mappingState
+	// appendPause is nil unless appends wait for a reader.
+	appendPause *appendPause
 	// recentFills includes every page that was filled since the last write through the page cache.
 	recentFills []byteRange
 	// lastPage is that of the last write through the page cache.
@@ -113,6 +115,7 @@ func (pages *pageState) noteFill(writeLease *mappingLease, filled byteRange) {
 	}
 	pages.lastPage.noteRequest(filled)
 	if writeLease != nil {
+		writeLease.undroppedPages = slices.DeleteFunc(writeLease.undroppedPages, filled.overlaps)
 		writeLease.validity.markCurrent(filled)
 		writeLease.limitValidityLocked()
 	}
@@ -160,6 +163,10 @@ func (pages *pageState) selectWriteBack(dirty byteRange) (_ *mappingLease, parts
 	if lease := mapping.lease; lease != nil {
 		if parts, isLeased := lease.validity.selectWriteBack(dirty); isLeased {
 			lease.hasStores = true
+			// The page can only be dirty without a fill if another thread held its lock, and so a store may have followed the write.
+			if slices.ContainsFunc(lease.undroppedPages, dirty.overlaps) && !slices.Equal(parts, []byteRange{dirty}) {
+				return nil, nil, 0, errUnorderedStore
+			}
 			return lease, parts, lease.checkedSize, nil
 		}
 	}

@@ -213,6 +213,9 @@ func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *clien
 		cache.unwatchedFiles[file.inode] = struct{}{}
 	}
 	cache.addFileLocked(node, file)
+	if cache.isMappable(file) {
+		pages.mapping.noteMapperLocked(reply.threadID)
+	}
 	return flags
 }
 

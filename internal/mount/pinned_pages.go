@@ -3,6 +3,7 @@ package mount
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -32,12 +33,12 @@ type pinTable struct {
 	reads map[*directRead]struct{}
 	// drops holds those in progress, and each inode's last one with stores.
 	drops []*mappingDrop
-	// checkTimes holds when each thread's last read was admitted, since the end of the last drop.
+	// checkTimes holds when each thread's last read was admitted, since the last write-back and the end of the last drop.
 	checkTimes map[uint32]time.Time
 	// activeDropCount counts the drops in progress.
 	activeDropCount int
-	// replyTime is that of the last direct read.
-	replyTime time.Time
+	// replyTime is that of the last direct read, and writeBackTime that of the last write-back.
+	replyTime, writeBackTime time.Time
 }
 
 type directRead struct {
@@ -46,6 +47,15 @@ type directRead struct {
 	// isAdmitted is set when the reply waits for nothing any more.
 	isAdmitted bool
 	answered   chan struct{}
+	// exposed holds the pinned pages that were written back. isDetached is set if one of them has been dropped.
+	exposed    []exposedPages
+	isDetached bool
+
+	// listing sets buffers and hasAllBuffers, and then closes listed. The cache's mutex does not guard them.
+	listing       sync.Once
+	listed        chan struct{}
+	buffers       map[uint64][]threadinfo.AddressRange
+	hasAllBuffers bool
 }
 
 type mappingDrop struct {
@@ -67,7 +77,7 @@ func (drop *mappingDrop) mayHaveDetached(threadID uint32, requestTime time.Time)
 
 // beginDirectRead records a read until reply has been written.
 func (cache *mappingCache) beginDirectRead(reply *reply) {
-	reply.directRead = &directRead{threadID: reply.threadID, startTime: reply.startTime, answered: make(chan struct{})}
+	reply.directRead = &directRead{threadID: reply.threadID, startTime: reply.startTime, answered: make(chan struct{}), listed: make(chan struct{})}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.pins.reads[reply.directRead] = struct{}{}
@@ -83,9 +93,13 @@ func (cache *mappingCache) endDirectRead(read *directRead) {
 
 // notePageFault follows a fill, whose caller may be pinning a buffer page by page.
 // A drop that waits for the fill's pages continues after its reply, when that caller has pinned some.
-func (cache *mappingCache) notePageFault(reply *reply, inode client.Inode, mapping *mappingState) {
+func (cache *mappingCache) notePageFault(reply *reply, inode client.Inode, mapping *mappingState, filled byteRange) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
+	mapping.noteMapperLocked(reply.threadID)
+	if mapping.fileCount > 0 {
+		cache.pins.noteRefillLocked(inode, filled)
+	}
 	if lease := mapping.lease; lease != nil && mapping.dropCount > 0 && mapping.endLateDrop == nil {
 		drop := cache.addDropLocked(inode)
 		mapping.endLateDrop = func() { cache.endMappingDropLocked(drop, lease) }
@@ -103,7 +117,10 @@ func (handler *handler) admitDirectRead() error {
 	if cache.admitWithoutCheck(read) {
 		return nil
 	}
-	buffers, _ := threadinfo.ListMappedBuffers(read.threadID)
+	if cache.hasDetachedPage(read, handler.prefix.Size) {
+		return errDetachedBuffer
+	}
+	buffers := read.listMappedBuffers()
 	var checked []*mappingDrop
 	for drop := cache.findUncheckedDrop(read, buffers, nil); drop != nil; drop = cache.findUncheckedDrop(read, buffers, checked) {
 		checked = append(checked, drop)
@@ -125,12 +142,14 @@ func (handler *handler) admitDirectRead() error {
 	return nil
 }
 
-// admitWithoutCheck admits read, and reports that, if its thread is hidden or has had a read admitted since the last drop.
+// admitWithoutCheck admits read, and reports that, if its thread is hidden or has had a read admitted since the last drop and write-back.
 func (cache *mappingCache) admitWithoutCheck(read *directRead) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	checkTime, isChecked := cache.pins.checkTimes[read.threadID]
-	read.isAdmitted = read.threadID == 0 || len(cache.pins.drops) == 0 || isChecked && cache.pins.activeDropCount == 0 && !read.startTime.Before(checkTime)
+	isChecked = isChecked && cache.pins.activeDropCount == 0 && !read.startTime.Before(checkTime)
+	hasRecentStores := len(cache.pins.drops) > 0 || time.Since(cache.pins.writeBackTime) < dropRetentionTime
+	read.isAdmitted = read.threadID == 0 || !hasRecentStores || isChecked
 	return read.isAdmitted
 }
 
@@ -156,28 +175,18 @@ func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[uint6
 // beginMappingDrop returns when every direct read is complete, or has yet to be admitted.
 func (cache *mappingCache) beginMappingDrop(lease *mappingLease) *mappingDrop {
 	inode, deadline := lease.pin.Inode(), time.Now().Add(maxReadWaitTime)
-	for _, read := range cache.listDirectReads(false) {
+	for _, read := range cache.listDirectReads(func(read *directRead) bool { return !read.isAdmitted }) {
 		if !lease.pin.IsValid() || time.Now().After(deadline) {
 			break
 		}
-		// /proc takes the lock of the caller's address space, which a page fault that waits for the drop may hold.
-		finished := make(chan struct{})
-		go func() {
-			defer close(finished)
-			if buffers, isComplete := threadinfo.ListMappedBuffers(read.threadID); !isComplete || buffers[uint64(inode)] != nil {
-				wait.UntilClosed(read.answered, time.Until(deadline))
-			}
-		}()
-		select {
-		case <-finished:
-		case <-read.answered:
-		case <-time.After(time.Until(deadline)):
+		if read.waitForBuffers(deadline) && (!read.hasAllBuffers || read.buffers[uint64(inode)] != nil) {
+			wait.UntilClosed(read.answered, time.Until(deadline))
 		}
 	}
 	cache.mu.Lock()
 	drop := cache.addDropLocked(inode)
 	cache.mu.Unlock()
-	for _, read := range cache.listDirectReads(true) {
+	for _, read := range cache.listDirectReads(func(read *directRead) bool { return read.isAdmitted }) {
 		<-read.answered
 	}
 	cache.mu.Lock()
@@ -203,11 +212,11 @@ func (mapping *mappingState) endDropLocked() {
 	}
 }
 
-func (cache *mappingCache) listDirectReads(isAdmitted bool) (reads []*directRead) {
+func (cache *mappingCache) listDirectReads(isMatch func(*directRead) bool) (reads []*directRead) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	for read := range cache.pins.reads {
-		if read.isAdmitted == isAdmitted {
+		if isMatch(read) {
 			reads = append(reads, read)
 		}
 	}

@@ -39,11 +39,13 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	read := handler.readDirect
 	if handler.prefix.IsPageRead() {
 		read = handler.fillPages
-		defer handler.cache.mappings.notePageFault(&handler.reply, handle.Inode(), &file.node.pages.mapping)
+		defer handler.cache.mappings.notePageFault(&handler.reply, handle.Inode(), &file.node.pages.mapping, newByteRange(input.Offset, len(buffer)))
 	} else {
 		handler.cache.mappings.beginDirectRead(&handler.reply)
 	}
+	finishTailRead := handler.cache.pages.beginTailRead(file, handle)
 	size, err := read(file, handle, buffer, input.Offset)
+	finishTailRead(size)
 	if err == nil && size > 0 && handler.reply.directRead != nil {
 		err = handler.admitDirectRead()
 	}

@@ -270,6 +270,9 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 	if header.NodeId == fuse.FUSE_ROOT_ID {
 		header.NodeId = remappedRootID
 	}
+	if header.Opcode != fusedev.OpcodeWrite && fusedev.GetOperation(header.Opcode).CanBlock() {
+		worker.finishEndedAppends()
+	}
 	if header.Opcode == fusedev.OpcodeSyncFS {
 		return worker.encodeStatus(header.Unique, worker.syncFileSystem())
 	}

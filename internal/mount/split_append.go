@@ -1,31 +1,115 @@
 package mount
 
 import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
+	"github.com/kivane/kivo/internal/process/wait"
 )
+
+// Linux sends a large append as several WRITE requests, and marks none as the last. The daemon takes the size of the call
+// from /proc, acknowledges the earlier parts, and gives the client one append with the last part.
+//
+// A call can end early without a request, at an invalid buffer or a fatal signal. So every request first buffers the parts
+// of the calls that have ended: no request that follows a call can miss its data.
 
 const (
-	// splitAppendTimeout bounds the wait for the next part of an append, unless /proc shows that its call may be in progress.
-	splitAppendTimeout = time.Second
-	// maxSplitAppendWaitTime bounds that wait too, because the call may fault on a file that waits for the lease.
-	maxSplitAppendWaitTime = 10 * time.Second
+	// maxJoinedSize is the largest append that the client keeps whole.
+	maxJoinedSize = writebuffer.MaxChangeSize
+	// secondPartTimeout is how long an append of unknown size is held; see [writeRequest.mayBeFirstPart].
+	secondPartTimeout = time.Second
 )
 
-// splitAppend keeps the exclusive write lease from one request of an append until the next.
+// splitAppend holds the acknowledged parts of an append. Each further part replaces it by another.
 type splitAppend struct {
-	pin      *client.LeasePin
+	file     *openFile
+	handle   *client.Handle
+	parts    writeRequest
 	threadID uint32
-	call     threadinfo.SystemCall
-	// remainingSize is 0 if the size of the call is unknown.
-	remainingSize uint64
+	// callSize is 0 if the size of the call is unknown.
+	callSize uint64
+	// holdTime and holdTicks are the clock and the thread's CPU time before the reply to the latest part.
+	holdTime  time.Time
+	holdTicks uint64
+	// isClaimed is set by the request that continues or buffers the parts. resolved is closed when it has done so.
+	isClaimed atomic.Bool
+	resolved  chan struct{}
 }
 
-// isContinuedBy accepts nil.
-func (split *splitAppend) isContinuedBy(threadID uint32, call threadinfo.SystemCall) bool {
-	return split != nil && split.threadID == threadID && split.call == call
+// splitAppendTable has at most one entry per kernel inode, because an appender holds the inode's lock for its whole call.
+type splitAppendTable struct {
+	// count is the size of byInode, for requests that find it empty.
+	count   atomic.Int32
+	mu      sync.Mutex
+	byInode map[client.Inode]*splitAppend
+}
+
+func (table *splitAppendTable) add(split *splitAppend) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if table.byInode == nil {
+		table.byInode = make(map[client.Inode]*splitAppend)
+	}
+	table.byInode[split.file.inode] = split
+	table.count.Store(int32(len(table.byInode)))
+}
+
+// resolve follows a successful claim.
+func (table *splitAppendTable) resolve(split *splitAppend) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	delete(table.byInode, split.file.inode)
+	table.count.Store(int32(len(table.byInode)))
+	close(split.resolved)
+}
+
+// get returns nil unless parts of an append to inode are held.
+func (table *splitAppendTable) get(inode client.Inode) *splitAppend {
+	if table.count.Load() == 0 {
+		return nil
+	}
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	return table.byInode[inode]
+}
+
+func (table *splitAppendTable) getAll() []*splitAppend {
+	if table.count.Load() == 0 {
+		return nil
+	}
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	return slices.Collect(maps.Values(table.byInode))
+}
+
+func (split *splitAppend) isContinuedBy(file *openFile, threadID uint32, next *writeRequest) bool {
+	return file == split.file && threadID == split.threadID && next.isAppend &&
+		next.call == split.parts.call && next.offset == split.parts.getBytes().end
+}
+
+// waitForOutcome reports false if the call is still in progress, and true if it has ended or another request has claimed its parts.
+// It does not wait for a thread that sleeps in the call, which may itself wait for the caller.
+func (split *splitAppend) waitForOutcome() bool {
+	if split.callSize == 0 {
+		wait.UntilClosed(split.resolved, time.Until(split.holdTime.Add(secondPartTimeout)))
+		return true
+	}
+	for ; !split.isClaimed.Load(); time.Sleep(firstRetryDelay) {
+		if call, isRunning := threadinfo.PeekSystemCall(split.threadID); !isRunning {
+			return call != split.parts.call
+		}
+		if threadinfo.ReadSchedulingState(split.threadID).CpuTicks >= split.holdTicks+replyTickCount {
+			break
+		}
+	}
+	return true
 }
 
 // mayBeFirstPart reports whether request may be only the start of an append of unknown size.
@@ -37,59 +121,102 @@ func (request *writeRequest) mayBeFirstPart() bool {
 	return !request.isDirect && bytes.end%pageSize == 0 && bytes.end-bytes.start < pageSize
 }
 
-// findSplitAppend returns nil unless another part may follow request. previous may be nil.
-func (request *writeRequest) findSplitAppend(threadID uint32, previous *splitAppend) *splitAppend {
+// getSplitSize reports whether request is held as the first part of an append, and returns the size of the call or 0.
+func (handler *handler) getSplitSize(request *writeRequest) (callSize uint64, isSplit bool) {
 	if !request.isAppend {
-		return nil
+		return 0, false
 	}
-	size := request.call.GetWriteSize(threadID)
-	if previous.isContinuedBy(threadID, request.call) {
-		size = previous.remainingSize
+	threadID, partSize := handler.reply.threadID, uint64(len(request.data))
+	if callSize = request.call.GetWriteSize(threadID); callSize <= partSize {
+		return 0, callSize == 0 && request.mayBeFirstPart()
 	}
-	remainingSize := size - min(size, uint64(len(request.data)))
-	if remainingSize > 0 || size == 0 && request.mayBeFirstPart() {
-		return &splitAppend{threadID: threadID, call: request.call, remainingSize: remainingSize}
+	// generic_write_checks has shortened the call to this limit.
+	if limit := threadinfo.ReadFileSizeLimit(threadID); limit > request.offset {
+		callSize = min(callSize, limit-request.offset)
 	}
+	// On a full volume, each part must report ENOSPC itself.
+	mayNotFit := request.isDirect && handler.inodes.IsSpaceShort()
+	return callSize, partSize < callSize && callSize <= maxJoinedSize && !mayNotFit
+}
+
+// joinAndWrite passes request to writeData, as one request with the other parts of its append.
+func (handler *handler) joinAndWrite(file *openFile, handle *client.Handle, request writeRequest) error {
+	previous := handler.splitAppends.get(file.inode)
+	if previous != nil && previous.isContinuedBy(file, handler.reply.threadID, &request) && previous.isClaimed.CompareAndSwap(false, true) {
+		handler.splitAppends.resolve(previous)
+		return handler.continueAppend(previous, request.data)
+	}
+	// This caller holds the inode's lock, so the previous one has returned.
+	handler.finishSplitAppend(previous)
+	if request.isAppend && request.isDirect {
+		handler.cache.pages.waitForTailReader(file)
+	}
+	callSize, isSplit := handler.getSplitSize(&request)
+	if !isSplit {
+		return handler.writeData(file, handle, request)
+	}
+	request.data = append(make([]byte, 0, callSize), request.data...)
+	handler.holdParts(file, handle, request, callSize)
 	return nil
 }
 
-// excludeOtherAppends keeps other mounts from appending between the parts of a split append.
-// It precedes each write, and finish must be called with the write's error.
-func (handler *handler) excludeOtherAppends(file *openFile, handle *client.Handle, request *writeRequest) (finish func(error), err error) {
-	previous := file.splitAppend.Swap(nil)
-	next := request.findSplitAppend(handler.reply.threadID, previous)
-	switch {
-	case next == nil:
-	case previous.isContinuedBy(next.threadID, next.call) && previous.remainingSize > 0 && previous.pin.IsValid():
-		// After a recall, a new pin would wait for the previous one.
-		next.pin, previous = previous.pin, nil
-	default:
-		next.pin, err = handler.inodes.PinForAppends(handler.ctx, handle.Inode())
+func (handler *handler) continueAppend(previous *splitAppend, data []byte) error {
+	file, joined := previous.file, previous.parts
+	defer file.endChange()
+	if joined.data = append(joined.data, data...); uint64(len(joined.data)) < previous.callSize {
+		handler.holdParts(file, previous.handle, joined, previous.callSize)
+		return nil
 	}
-	return func(writeError error) {
-		if previous != nil {
-			previous.pin.Release()
-		}
-		switch {
-		case next == nil || next.pin == nil:
-		case writeError != nil:
-			next.pin.Release()
-		default:
-			file.splitAppend.Store(next)
-			file.expireSplitAppend(next, time.Now().Add(maxSplitAppendWaitTime))
-		}
-	}, err
+	// The kernel reports the earlier parts as written, whatever this reply says.
+	handler.ctx = context.WithoutCancel(handler.ctx)
+	err := handler.writeData(file, previous.handle, joined)
+	if err != nil {
+		handler.markLostWrites(file)
+	}
+	return err
 }
 
-func (file *openFile) expireSplitAppend(split *splitAppend, deadline time.Time) {
-	time.AfterFunc(splitAppendTimeout, func() {
-		if file.splitAppend.Load() != split {
-			return
-		}
-		if call, isRunning := threadinfo.PeekSystemCall(split.threadID); split.remainingSize > 0 && (isRunning || call == split.call) && time.Now().Before(deadline) {
-			file.expireSplitAppend(split, deadline)
-		} else if file.splitAppend.CompareAndSwap(split, nil) {
-			split.pin.Release()
-		}
+// holdParts precedes the acknowledgement of the last of parts. The file stays dirty until they are buffered.
+func (handler *handler) holdParts(file *openFile, handle *client.Handle, parts writeRequest, callSize uint64) {
+	threadID := handler.reply.threadID
+	file.beginChange()
+	handler.cache.sizes.noteLockHolder(file.inode)
+	// If the call ends here, its caller raises the size.
+	handler.admitExtension(file, parts.getBytes(), !parts.isDirect)
+	handler.splitAppends.add(&splitAppend{
+		file: file, handle: handle, parts: parts, threadID: threadID, callSize: callSize,
+		holdTime: time.Now(), holdTicks: threadinfo.ReadSchedulingState(threadID).CpuTicks, resolved: make(chan struct{}),
 	})
+}
+
+// finishEndedAppends buffers the parts of every append whose call has ended.
+func (fileSystem *fileSystem) finishEndedAppends() {
+	for _, split := range fileSystem.splitAppends.getAll() {
+		if split.waitForOutcome() {
+			fileSystem.finishSplitAppend(split)
+		}
+	}
+}
+
+// finishSplitAppend returns when the parts of split are buffered, lost or continued. It accepts nil.
+func (fileSystem *fileSystem) finishSplitAppend(split *splitAppend) {
+	if split == nil {
+		return
+	}
+	if !split.isClaimed.CompareAndSwap(false, true) {
+		<-split.resolved
+		return
+	}
+	defer fileSystem.splitAppends.resolve(split)
+	defer split.file.endChange()
+	writer := &handler{fileSystem: fileSystem, request: request{ctx: context.Background()}}
+	err := writer.checkWritable()
+	if err == nil {
+		_, err = writer.bufferWrite(split.file, split.handle, &split.parts)
+	}
+	if err != nil {
+		fileSystem.markLostWrites(split.file)
+	}
+	// The drop is not awaited, because the caller may hold page locks.
+	fileSystem.cache.pages.discardPages(split.file.inode)
 }

@@ -16,6 +16,8 @@ import (
 
 var errUnleasedPages = fmt.Errorf("the dirty pages were filled under a write lease that has ended: %w", syscall.EIO)
 
+var errUnorderedStore = fmt.Errorf("a store to the dirty page may have preceded or followed a write to the same bytes: %w", syscall.EIO)
+
 func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (size uint32, status fuse.Status) {
 	file := handler.files.getFile(input.Fh)
 	if file == nil || input.WriteFlags&fuse.WRITE_CACHE == 0 {
@@ -48,9 +50,10 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 	case err != nil || len(data) == 0:
 	case isWriteBack:
 		err = handler.writeBack(file, handle, input.Offset, data)
+		handler.cache.mappings.waitForPinningReads(handle.Inode(), &file.node.pages.mapping, newByteRange(input.Offset, len(data)))
 	default:
 		call := readWriteCall(input.Pid)
-		err = handler.writeData(file, handle, writeRequest{
+		err = handler.joinAndWrite(file, handle, writeRequest{
 			offset: input.Offset,
 			data:   data,
 			// As for READ, only direct writes name a lock owner.
@@ -117,12 +120,7 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 	}
 	cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
 	cache.pages.beginWrite(file, !request.isDirect)
-	var outdated byteRange
-	finishAppend, err := handler.excludeOtherAppends(file, handle, &request)
-	if err == nil {
-		outdated, err = handler.bufferWrite(file, handle, &request)
-	}
-	finishAppend(err)
+	outdated, err := handler.bufferWrite(file, handle, &request)
 	if request.hold != nil {
 		request.hold.Release()
 	}
@@ -196,7 +194,7 @@ func (cache *pageCache) dropAfterWrite(file *openFile, outdated byteRange, reque
 
 // tryDropLastPage waits for the drop of the last page of a write through the page cache, or reports false if that write holds its lock.
 // If another thread does, the writer's next store could precede the drop, and write-back would skip it as superseded.
-// The write counts as the holder if the page stays locked for replySlack without another request.
+// The write counts as the holder if the page stays locked for replySlack without another request. If that was wrong, the page's write-back fails.
 func (cache *pageCache) tryDropLastPage(file *openFile) bool {
 	cache.mu.Lock()
 	page := file.node.pages.lastPage
@@ -214,6 +212,9 @@ func (cache *pageCache) tryDropLastPage(file *openFile) bool {
 	}
 	cache.mu.Lock()
 	hasOtherHolder := file.node.pages.lastPage.hasOtherRequest || slices.ContainsFunc(file.node.size.fills, page.bytes.overlaps)
+	if lease := file.node.pages.mapping.lease; lease != nil && !hasOtherHolder {
+		lease.undroppedPages = append(lease.undroppedPages, page.bytes)
+	}
 	cache.mu.Unlock()
 	if hasOtherHolder {
 		<-dropped

@@ -34,6 +34,7 @@ func (history *spaceHistory) recordOutcome(err error) {
 	}
 }
 
-func (table *Table) isSpaceShort() bool {
+// IsSpaceShort reports whether each write waits for its commit, because the volume may be full.
+func (table *Table) IsSpaceShort() bool {
 	return table.space.lastFailureTime.Load() != nil || table.config.Chunks.IsNearlyFull()
 }

@@ -50,7 +50,7 @@ func (descriptor *Descriptor) Append(ctx context.Context, data []byte, options W
 func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, requested change, options WriteOptions, add addFunc) error {
 	table := descriptor.file.table
 	// A pinned write has succeeded already, as a store to a mapping.
-	requested.descriptor, requested.pinned, requested.isAtomic = descriptor, options.Pinned, options.Pinned == nil && table.isSpaceShort()
+	requested.descriptor, requested.pinned, requested.isAtomic = descriptor, options.Pinned, options.Pinned == nil && table.IsSpaceShort()
 	requested.waitForCommit = func(changed *commit) error { return table.config.RunUninterrupted(ctx, changed.wait) }
 	var awaited []*commit
 	partCtx, writtenSize := ctx, 0

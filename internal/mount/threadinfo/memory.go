@@ -12,14 +12,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxVectorCount is UIO_MAXIOV.
-const maxVectorCount = 1024
+const (
+	// maxVectorCount is UIO_MAXIOV.
+	maxVectorCount = 1024
+	// maxPageTableScanSize bounds the bytes of a call whose page table entries are cheaper to read than the list of mappings.
+	maxPageTableScanSize = 4 << 20
+	// pagePresentBit and pageFileBit are bits of an entry of /proc/PID/pagemap.
+	pagePresentBit, pageFileBit = 1 << 63, 1 << 61
+)
+
+// readCalls holds the native calls that read from a descriptor into buffers.
+var readCalls = []int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2}
 
 var pageSize = uint64(os.Getpagesize())
 
 // AddressRange is [start, end) of a thread's address space.
 type AddressRange struct {
 	start, end uint64
+	// device and fileOffset locate start in a mapped file. Only ListMappedBuffers sets them.
+	device, fileOffset uint64
+}
+
+// GetFileRange returns the offsets that are mapped at addresses.
+func (addresses AddressRange) GetFileRange() (start, end uint64) {
+	return addresses.fileOffset, addresses.fileOffset + addresses.end - addresses.start
 }
 
 func (addresses AddressRange) isEmpty() bool { return addresses.start >= addresses.end }
@@ -28,7 +44,7 @@ func (addresses AddressRange) isEmpty() bool { return addresses.start >= address
 func (call SystemCall) listBuffers(threadID uint32) (buffers []AddressRange) {
 	address, count := call.Arguments[1], call.Arguments[2]
 	if call.IsKnown && slices.Contains([]int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_PWRITE64}, call.Number) {
-		return []AddressRange{{address, address + count}}
+		return []AddressRange{{start: address, end: address + count}}
 	}
 	if !call.IsKnown || count == 0 || count > maxVectorCount ||
 		!slices.Contains([]int{unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, call.Number) {
@@ -41,28 +57,48 @@ func (call SystemCall) listBuffers(threadID uint32) (buffers []AddressRange) {
 		return nil
 	}
 	for _, vector := range vectors {
-		buffers = append(buffers, AddressRange{uint64(vector.Base), uint64(vector.Base) + uint64(vector.Len)})
+		buffers = append(buffers, AddressRange{start: uint64(vector.Base), end: uint64(vector.Base) + uint64(vector.Len)})
 	}
 	return buffers
 }
 
 // GetWriteSize returns the number of bytes in a thread's call, or 0 if that is unknown.
-func (call SystemCall) GetWriteSize(threadID uint32) (size uint64) {
-	for _, buffer := range call.listBuffers(threadID) {
+func (call SystemCall) GetWriteSize(threadID uint32) uint64 {
+	// The limit is MAX_RW_COUNT.
+	return min(sumSizes(call.listBuffers(threadID)), math.MaxInt32&^(pageSize-1))
+}
+
+func sumSizes(buffers []AddressRange) (size uint64) {
+	for _, buffer := range buffers {
 		size += buffer.end - buffer.start
 	}
-	// The limit is MAX_RW_COUNT.
-	return min(size, math.MaxInt32&^(pageSize-1))
+	return size
+}
+
+func openThread(threadID uint32) (procfs.Proc, error) {
+	proc, err := openProc()
+	if err != nil || !isProcOwn() {
+		return procfs.Proc{}, os.ErrNotExist
+	}
+	return proc.Proc(int(threadID))
 }
 
 // ListMappedBuffers returns the parts of a thread's buffers that /proc shows in shared writable mappings, by mapped inode.
 // isComplete is false if there may be others.
 func ListMappedBuffers(threadID uint32) (mapped map[uint64][]AddressRange, isComplete bool) {
-	proc, err := openProc()
-	if err != nil || !isProcOwn() {
+	if threadID == 0 {
 		return nil, false
 	}
-	thread, err := proc.Proc(int(threadID))
+	return ReadSystemCall(threadID).listMappedBuffers(threadID)
+}
+
+func (call SystemCall) listMappedBuffers(threadID uint32) (mapped map[uint64][]AddressRange, isComplete bool) {
+	buffers := call.listBuffers(threadID)
+	isAnonymous := func(entry uint64) bool { return entry&(pagePresentBit|pageFileBit) == pagePresentBit }
+	if buffers != nil && sumSizes(buffers) <= maxPageTableScanSize && matchAllPages(threadID, buffers, maxPageTableScanSize, isAnonymous) {
+		return nil, true
+	}
+	thread, err := openThread(threadID)
 	if err != nil {
 		return nil, false
 	}
@@ -71,13 +107,12 @@ func ListMappedBuffers(threadID uint32) (mapped map[uint64][]AddressRange, isCom
 	if len(areas) == 0 {
 		return nil, err == nil
 	}
-	buffers := ReadSystemCall(threadID).listBuffers(threadID)
 	mapped = make(map[uint64][]AddressRange)
 	for _, area := range areas {
-		inode := area.Inode
 		for _, buffer := range buffers {
-			if part := (AddressRange{max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr))}); !part.isEmpty() {
-				mapped[inode] = append(mapped[inode], part)
+			start, end := max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr))
+			if start < end {
+				mapped[area.Inode] = append(mapped[area.Inode], AddressRange{start, end, area.Dev, uint64(area.Offset) + start - uint64(area.StartAddr)})
 			}
 		}
 	}
@@ -86,26 +121,30 @@ func ListMappedBuffers(threadID uint32) (mapped map[uint64][]AddressRange, isCom
 
 // HasAbsentPage reports whether the page table of a thread lacks any of the first size bytes of buffers. Later ones are not pinned yet.
 func HasAbsentPage(threadID uint32, buffers []AddressRange, size uint32) bool {
-	const entrySize, presentBit = 8, 1 << 63
+	return len(buffers) > 0 && !matchAllPages(threadID, buffers, uint64(size), func(entry uint64) bool { return entry&pagePresentBit != 0 })
+}
+
+// matchAllPages reports whether isMatch accepts the page table entry of each of the first remainingSize bytes of buffers.
+func matchAllPages(threadID uint32, buffers []AddressRange, remainingSize uint64, isMatch func(entry uint64) bool) bool {
+	const entrySize = 8
 	table, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", threadID))
 	if err != nil {
-		return len(buffers) > 0
+		return false
 	}
 	defer table.Close()
-	remainingSize := uint64(size)
 	for _, buffer := range buffers {
 		if buffer.end = min(buffer.end, buffer.start+remainingSize); buffer.isEmpty() {
-			break
+			continue
 		}
 		remainingSize -= buffer.end - buffer.start
-		pages := AddressRange{buffer.start / pageSize * pageSize, (buffer.end + pageSize - 1) / pageSize * pageSize}
-		entries := make([]byte, (pages.end-pages.start)/pageSize*entrySize)
-		_, _ = table.ReadAt(entries, int64(pages.start/pageSize*entrySize)) // An unread entry counts as absent.
+		firstPage, endPage := buffer.start/pageSize, (buffer.end+pageSize-1)/pageSize
+		entries := make([]byte, (endPage-firstPage)*entrySize)
+		_, _ = table.ReadAt(entries, int64(firstPage*entrySize)) // An unread entry counts as absent.
 		for entry := range slices.Chunk(entries, entrySize) {
-			if binary.NativeEndian.Uint64(entry)&presentBit == 0 {
-				return true
+			if !isMatch(binary.NativeEndian.Uint64(entry)) {
+				return false
 			}
 		}
 	}
-	return false
+	return true
 }

@@ -1,0 +1,93 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+// A read at the end of a file waits for the commit of this mount's appends. Those that return meanwhile must be visible to the next
+// read, so a reader never gets 0 while appends follow each other within a round trip. After several such reads, appends therefore
+// wait until the reader has reached the end. The number doubles each time, so that a permanent follower seldom delays them.
+
+const (
+	// firstTailWaitCount and maxTailWaitCount bound the reads of one descriptor that wait for a commit before appends are paused.
+	firstTailWaitCount = 4
+	maxTailWaitCount   = 64
+	// nextReadTimeout ends a pause if the reader sends no further request.
+	nextReadTimeout = 50 * time.Millisecond
+	// maxAppendPauseTime ends a pause in any case.
+	maxAppendPauseTime = time.Second
+)
+
+// tailReader is the state of one descriptor. The cache's mutex guards it.
+type tailReader struct {
+	// lastWaitCount is [client.Handle.GetAppendWaitCount] at the last end of the file or pause.
+	lastWaitCount uint64
+	// extraWaitCount is added to firstTailWaitCount.
+	extraWaitCount uint64
+}
+
+// appendPause delays the appends to one file. The cache's mutex guards it.
+type appendPause struct {
+	reader   *openFile
+	deadline time.Time
+	timer    *time.Timer
+	ended    chan struct{}
+}
+
+// beginTailRead precedes each READ of file. Its result must be called with the number of bytes read.
+func (cache *pageCache) beginTailRead(file *openFile, handle *client.Handle) (finish func(size int)) {
+	if handle.GetAppendWaitCount() == 0 {
+		return func(int) {}
+	}
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	pages, reader := &file.node.pages, &file.tailReader
+	if limit := firstTailWaitCount + reader.extraWaitCount; pages.appendPause == nil && handle.GetAppendWaitCount()-reader.lastWaitCount >= limit {
+		reader.lastWaitCount, reader.extraWaitCount = handle.GetAppendWaitCount(), min(2*limit, maxTailWaitCount)-firstTailWaitCount
+		cache.pauseAppendsLocked(file)
+	}
+	pages.limitPauseLocked(file, maxAppendPauseTime)
+	return func(size int) {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		if size > 0 {
+			pages.limitPauseLocked(file, nextReadTimeout)
+			return
+		}
+		reader.lastWaitCount = handle.GetAppendWaitCount()
+		pages.limitPauseLocked(file, 0)
+	}
+}
+
+func (cache *pageCache) pauseAppendsLocked(reader *openFile) {
+	pages := &reader.node.pages
+	pause := &appendPause{reader: reader, deadline: time.Now().Add(maxAppendPauseTime), ended: make(chan struct{})}
+	pages.appendPause = pause
+	pause.timer = time.AfterFunc(maxAppendPauseTime, func() {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		if pages.appendPause == pause {
+			pages.appendPause = nil
+			close(pause.ended)
+		}
+	})
+}
+
+// limitPauseLocked makes the pause for reader, if there is one, end after timeout or at its deadline.
+func (pages *pageState) limitPauseLocked(reader *openFile, timeout time.Duration) {
+	if pause := pages.appendPause; pause != nil && pause.reader == reader {
+		pause.timer.Reset(min(timeout, time.Until(pause.deadline)))
+	}
+}
+
+// waitForTailReader precedes a direct append through file.
+func (cache *pageCache) waitForTailReader(file *openFile) {
+	cache.mu.Lock()
+	pause := file.node.pages.appendPause
+	cache.mu.Unlock()
+	if pause != nil {
+		<-pause.ended
+	}
+}
