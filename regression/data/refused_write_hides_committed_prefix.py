@@ -6,9 +6,8 @@ Expected: the file holds the data once. Actual: Close succeeds, and the first 4 
 
 import json
 import os
-import shutil
 
-from devcluster import DevCluster, PromiseBroken, run_script
+from devcluster import DevCluster, PromiseBroken, build_go_program, run_script
 
 PROGRAM_SOURCE = """
 package main
@@ -59,18 +58,6 @@ func main() {
 """
 
 
-def build_program(cluster):
-    directory = cluster.scratch / "program"
-    directory.mkdir()
-    (directory / "main.go").write_text(PROGRAM_SOURCE)
-    with open("go.mod") as module_file:
-        module = module_file.read().replace("module github.com/kivane/kivo", "module reproduction")
-    (directory / "go.mod").write_text(f"{module}\nrequire github.com/kivane/kivo v0.0.0\nreplace github.com/kivane/kivo => {os.getcwd()}\n")
-    shutil.copy("go.sum", directory)
-    cluster.run_command("env", "CGO_ENABLED=0", "go", "build", "-C", directory, "-trimpath", "-o", "program", ".", timeout=200)
-    return directory / "program"
-
-
 def get_free_size(mount):
     usage = os.statvfs(mount)
     return usage.f_bavail * usage.f_frsize
@@ -79,7 +66,7 @@ def get_free_size(mount):
 def check(is_control):
     """The control writes at most 4 MiB per call."""
     with DevCluster("--shards", "4", "--capacity", "256MiB") as cluster:
-        program = build_program(cluster)
+        program = build_go_program(cluster, PROGRAM_SOURCE)
         (cluster.east / "filler").write_bytes(os.urandom(get_free_size(cluster.east) - (6 << 20)))
         max_write_size = 4 << 20 if is_control else 12 << 20
         result = json.loads(cluster.run_command(program, cluster.directory / "clients/east/client.yaml", str(max_write_size)).stdout)

@@ -13,6 +13,7 @@ import subprocess
 import time
 
 from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+from polling import wait_until
 
 DEPTH = 30
 
@@ -29,8 +30,8 @@ def check(is_control: bool) -> None:
         arguments = ["cp", "-r"] if is_control else [KIVO, "cp", "-r", "--parallelism", "1"]
         with subprocess.Popen([*arguments, source, cluster.east]) as command:
             try:
-                while not (cluster.west / "release/level").exists() and command.poll() is None:
-                    time.sleep(0.01)
+                first_path = cluster.west / "release/level"
+                wait_until(lambda: first_path.exists() or command.poll() is not None, "the copy has begun", interval=0.01)
                 command.send_signal(signal.SIGSTOP)
                 destination = cluster.west / "release" / last_path
                 if command.poll() is not None or destination.exists():

@@ -15,6 +15,7 @@ from multiprocessing.queues import SimpleQueue
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from polling import poll_until
 
 DURATION = 70
 FILE_COUNT = 6
@@ -71,8 +72,7 @@ def check(is_control: bool) -> None:
                 for _ in range(OPENER_COUNT):
                     start_process(reopen_file, cluster.east / name, os.O_RDONLY if is_control else os.O_RDWR)
             start_time = time.monotonic()
-            while failures.empty() and time.monotonic() - start_time < DURATION:
-                time.sleep(0.2)
+            poll_until(lambda: not failures.empty(), DURATION, interval=0.2)
             if not failures.empty():
                 raise PromiseBroken("only records", f"{failures.get()} after {time.monotonic() - start_time:.0f} s")
             if not all(process.is_alive() for process in processes):

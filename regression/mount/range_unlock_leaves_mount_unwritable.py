@@ -18,8 +18,7 @@ def check(is_control: bool) -> None:
         (cluster.east / "locked").write_bytes(b"data")
         descriptor, length = os.open(cluster.east / "locked", os.O_RDWR), 0 if is_control else 1
         fcntl.lockf(descriptor, fcntl.LOCK_EX, length)
-        cluster.inject_fault("kill", "east-0")
-        time.sleep(3)
+        cluster.restart_daemon("east-0")
         with contextlib.suppress(OSError):  # The unlock reports the loss.
             fcntl.lockf(descriptor, fcntl.LOCK_UN, length)
         time.sleep(12)

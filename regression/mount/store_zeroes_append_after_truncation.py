@@ -18,6 +18,7 @@ from multiprocessing.queues import SimpleQueue
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from polling import poll_until
 
 DURATION = 40
 FILE_COUNT = 4
@@ -77,8 +78,7 @@ def check(is_control: bool) -> None:
             process.start()
         try:
             start_time = time.monotonic()
-            while failures.empty() and time.monotonic() - start_time < DURATION:
-                time.sleep(0.2)
+            poll_until(lambda: not failures.empty(), DURATION, interval=0.2)
             if not failures.empty():
                 raise PromiseBroken("the saved records", f"{failures.get()}, {time.monotonic() - start_time:.0f} s into the run")
             if not all(process.is_alive() for process in processes):

@@ -12,6 +12,8 @@ import subprocess
 import time
 
 from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+from extra_mount import wait_until_mounted
+from polling import poll_until
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_void_p
@@ -27,8 +29,7 @@ def check(is_control: bool) -> None:
             mount.mkdir()
             arguments = [KIVO, "mount", "--config", cluster.directory / "clients" / "east" / "client.yaml", "--state-file", state_path, mount]
             process = subprocess.Popen(arguments, stderr=subprocess.DEVNULL)
-            while not state_path.exists() and process.poll() is None:
-                time.sleep(0.05)
+            wait_until_mounted(process, state_path)
             if (child := os.fork()) == 0:
                 file, lock = os.open(mount / "data", os.O_RDWR), os.open(mount / "lock", os.O_CREAT | os.O_WRONLY)
                 address = LIBC.mmap(None, 4096, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, 0)
@@ -43,8 +44,7 @@ def check(is_control: bool) -> None:
             if LIBC.umount2(bytes(mount), 0) != 0:
                 failure_count += 1
                 start_time = time.monotonic()
-                while LIBC.umount2(bytes(mount), 0) != 0 and time.monotonic() < start_time + 5:
-                    time.sleep(0.001)
+                poll_until(lambda: LIBC.umount2(bytes(mount), 0) == 0, timeout=5, interval=0.001)
                 print(f"{os.strerror(ctypes.get_errno())} for {time.monotonic() - start_time:.3f} s")
             process.wait(30)
         if failure_count:

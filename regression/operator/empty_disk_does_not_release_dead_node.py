@@ -15,20 +15,14 @@ DEAD_NODE, WIPED_NODE = "east-node-2", "west-node-2"  # They share placement gro
 REMOVAL_TIMEOUT_SECONDS = 75
 
 
-def write_setting(cluster: DevCluster, node: str, key: str, value: str) -> None:
-    path = cluster.directory / f"nodes/{node}/node.yaml"
-    lines = [line for line in path.read_text().splitlines() if not line.startswith(f"{key}:")]
-    path.write_text("\n".join([*lines, f"{key}: {value}", ""]))
-
-
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "1", "--nodes-per-region", "3") as cluster:
         cluster.inject_fault("stop", "all")
         paths = {node: cluster.directory / f"nodes/{node}/node.yaml" for node in ("east-node-0", "europe-node-2")}
         original_settings = {node: path.read_text() for node, path in paths.items()}
         # Without europe, writers use nodes without a shard only once those of the shard are full.
-        write_setting(cluster, "east-node-0", "capacity", "64MiB")
-        write_setting(cluster, "europe-node-2", "repair_rate", "64KiB")
+        cluster.write_setting("east-node-0", "capacity", "64MiB")
+        cluster.write_setting("europe-node-2", "repair_rate", "64KiB")
         cluster.inject_fault("start", "all")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         cluster.inject_fault("partition", "europe")

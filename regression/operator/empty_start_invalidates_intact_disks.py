@@ -11,18 +11,17 @@ import sys
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from polling import poll_until
 
 CONTENT = "saved data"
 RECOVERY_TIMEOUT = 45
 
 
 def wait_for_content(cluster: DevCluster) -> bool:
-    deadline = time.monotonic() + RECOVERY_TIMEOUT
-    while time.monotonic() < deadline:
-        if cluster.run_command("cat", cluster.east / "file", check=False, timeout=15).stdout == CONTENT:
-            return True
-        time.sleep(1)
-    return False
+    def has_content() -> bool:
+        return cluster.run_command("cat", cluster.east / "file", check=False, timeout=15).stdout == CONTENT
+
+    return poll_until(has_content, RECOVERY_TIMEOUT, interval=1)
 
 
 def check(is_control: bool) -> None:

@@ -5,43 +5,16 @@ The control kills the node instead. The script needs prometheus, loop devices an
 """
 
 import json
-import socket
-import subprocess
 import time
-import urllib.parse
-import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from prometheus import query_prometheus, start_prometheus, wait_for_series
 
 NODE_NAME = "europe-node-0"
 FAULT_SECONDS = 130
 INDIRECT_ALERTS = {"KivoMountRemote", "KivoRepairUnfinished"}
-
-
-def query_prometheus(address: str, expression: str) -> list[dict]:
-    with urllib.request.urlopen(f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}") as response:
-        return json.load(response)["data"]["result"]
-
-
-def start_prometheus(cluster: DevCluster, cleanup: ExitStack) -> str:
-    layout = json.loads(cluster.run_kivo("dev", "list", "--json", "--dir", cluster.directory).stdout)
-    configuration = {
-        "global": {"scrape_interval": "5s", "evaluation_interval": "5s"},
-        "rule_files": [str(Path("deploy/monitoring/alerts.yaml").resolve(strict=True))],
-        "scrape_configs": [
-            {"job_name": job_name, "static_configs": [{"targets": [process["http_address"] for process in layout[key]]}]}
-            for job_name, key in (("kivo-node", "nodes"), ("kivo-mount", "mounts"))
-        ],
-    }
-    path = cluster.scratch / "prometheus.yaml"
-    path.write_text(json.dumps(configuration))
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
-    flags = [f"--config.file={path}", f"--storage.tsdb.path={cluster.scratch / 'tsdb'}", f"--web.listen-address={address}"]
-    cleanup.callback(subprocess.Popen(["prometheus", *flags], stderr=subprocess.DEVNULL).kill)
-    return address
 
 
 def move_to_loop_device(cluster: DevCluster, cleanup: ExitStack) -> Path:
@@ -61,8 +34,9 @@ def move_to_loop_device(cluster: DevCluster, cleanup: ExitStack) -> Path:
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster, ExitStack() as cleanup:
         data_directory = move_to_loop_device(cluster, cleanup)
-        address = start_prometheus(cluster, cleanup)
-        time.sleep(12)
+        address = start_prometheus(cluster, cleanup, "5s")
+        # Each of the three nodes and three mounts has been scraped twice, so that rates have a baseline.
+        wait_for_series(address, "count(sum_over_time(up[1m]) >= 2) == 6")
         if is_control:
             cluster.inject_fault("kill", NODE_NAME)
         else:

@@ -12,14 +12,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from polling import wait_until
 
 LOST_NODES = ["east-node-2", "west-node-2"]  # They share placement groups, and no Raft group.
-
-
-def write_setting(cluster: DevCluster, node: str, key: str, value: str) -> None:
-    path = cluster.directory / f"nodes/{node}/node.yaml"
-    lines = [line for line in path.read_text().splitlines() if not line.startswith(f"{key}:")]
-    path.write_text("\n".join([*lines, f"{key}: {value}", ""]))
 
 
 def count_groups(cluster: DevCluster, name: str) -> int:
@@ -30,9 +25,9 @@ def check(is_control: bool) -> None:
     with DevCluster("--shards", "1", "--nodes-per-region", "3") as cluster:
         cluster.inject_fault("stop", "all")
         # Without europe, writers use LOST_NODES only once the nodes of the shard are full.
-        write_setting(cluster, "east-node-0", "capacity", "64MiB")
+        cluster.write_setting("east-node-0", "capacity", "64MiB")
         for node in ("east-node-0", "east-node-1", "europe-node-2"):
-            write_setting(cluster, node, "repair_rate", "64KiB")
+            cluster.write_setting(node, "repair_rate", "64KiB")
         cluster.inject_fault("start", "all")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         cluster.inject_fault("partition", "europe")
@@ -44,11 +39,8 @@ def check(is_control: bool) -> None:
         cluster.run_kivo("node", "out-timeout", "10s")
 
         cluster.inject_fault("kill", LOST_NODES[0])
-        deadline = time.monotonic() + 60
-        while not is_control and count_groups(cluster, LOST_NODES[0]):
-            if time.monotonic() > deadline:
-                raise RuntimeError(f"{LOST_NODES[0]} still has placement groups after 60 s")
-            time.sleep(1)
+        if not is_control:
+            wait_until(lambda: count_groups(cluster, LOST_NODES[0]) == 0, f"{LOST_NODES[0]} has no placement groups", interval=1)
         cluster.inject_fault("kill", LOST_NODES[1])
         time.sleep(15)
 

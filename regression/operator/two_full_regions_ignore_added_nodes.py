@@ -8,22 +8,17 @@ import errno
 import json
 import os
 import shutil
-import socket
 import subprocess
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_address
 
 FULL_REGIONS = ("east", "west")
 RECOVERY_TIMEOUT = 60
 FREE_SIZE = 480 << 20  # Of 2 GiB, repair leaves 512 MiB free and metadata 384 MiB.
-
-
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def try_save(path: Path) -> bool:
@@ -60,7 +55,7 @@ def check(is_control: bool) -> None:
         time.sleep(15)
 
         for region in FULL_REGIONS:
-            cluster.run_kivo("node", "add", region, f"127.0.0.1:{find_free_port()}")
+            cluster.run_kivo("node", "add", region, reserve_address())
         cluster.inject_fault("start", "all")
         deadline = time.monotonic() + RECOVERY_TIMEOUT
         while time.monotonic() < deadline:

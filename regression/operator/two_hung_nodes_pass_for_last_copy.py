@@ -33,19 +33,13 @@ def move_to_loop_device(cluster: DevCluster, cleanup: ExitStack, node: str) -> P
     return directory
 
 
-def write_setting(cluster: DevCluster, node: str, key: str, value: str) -> None:
-    path = cluster.directory / f"nodes/{node}/node.yaml"
-    lines = [line for line in path.read_text().splitlines() if not line.startswith(f"{key}:")]
-    path.write_text("\n".join([*lines, f"{key}: {value}", ""]))
-
-
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "1", "--nodes-per-region", "3") as cluster, ExitStack() as cleanup:
         cluster.inject_fault("stop", "all")
         directories = [move_to_loop_device(cluster, cleanup, node) for node in LOST_NODES]
         # Without europe, writers use LOST_NODES only once the nodes of the shard are full.
-        write_setting(cluster, "east-node-0", "capacity", "64MiB")
-        write_setting(cluster, "europe-node-2", "repair_rate", "64KiB")
+        cluster.write_setting("east-node-0", "capacity", "64MiB")
+        cluster.write_setting("europe-node-2", "repair_rate", "64KiB")
         cluster.inject_fault("start", "all")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         cluster.inject_fault("partition", "europe")

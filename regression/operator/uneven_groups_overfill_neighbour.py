@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from polling import wait_until
 
 FILE_SIZE = 256 << 10
 PROBE_SIZE = 16 << 10
@@ -52,11 +53,7 @@ def check(is_control: bool) -> None:
 
         cluster.run_kivo("node", "out-timeout", "10s")
         cluster.inject_fault("kill", "west-node-1")
-        deadline = time.monotonic() + 60
-        while list_west_nodes(cluster)["west-node-1"][0] != "out":
-            if time.monotonic() > deadline:
-                raise RuntimeError("west-node-1 was not marked out within 60 s")
-            time.sleep(1)
+        wait_until(lambda: list_west_nodes(cluster)["west-node-1"][0] == "out", "west-node-1 is out", interval=1)
         time.sleep(15)
         if refused_count := save_files(cluster, "probe", PROBE_COUNT, PROBE_SIZE):
             raise PromiseBroken(f"{PROBE_COUNT} successful saves", f"{refused_count} times ENOSPC with {list_west_nodes(cluster)}")
