@@ -46,6 +46,7 @@ test-guest:
 
 # Runs the script of each fixed or open bug. Requires root. See regression/README.md.
 test-regression: build
+	python3 -B -m unittest discover --start-directory regression
 	regression/run.py --jobs $(REGRESSION_JOB_COUNT)
 
 # Runs clusters that mix this build with the binary PREVIOUS_RELEASE, which by default is built from the Git history.
