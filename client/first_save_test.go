@@ -43,6 +43,13 @@ func TestOnlyAFileWithoutSavedBytesFailsTheCheckOfItsFirstSave(t *testing.T) {
 			writeAll(loser.t, file, []byte("saved"))
 			require.NoError(loser.t, loser.open("file", os.O_RDONLY).Sync())
 		}},
+		"link": {beforeLoss: func(loser, _ *testClient, file *client.File) {
+			commitInBackground(loser, nil, file)
+			require.NoError(loser.t, loser.Link(loser.t.Context(), "file", "link"))
+		}},
+		"synchronous write": {beforeLoss: func(loser, _ *testClient, _ *client.File) {
+			writeAll(loser.t, loser.open("file", os.O_WRONLY|os.O_SYNC), []byte("saved"))
+		}},
 		"earlier save by another descriptor": {beforeLoss: appendOnLoser},
 		"later save by another descriptor":   {afterLoss: appendOnLoser},
 		"earlier save by another client":     {beforeLoss: appendOnOther},

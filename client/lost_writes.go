@@ -111,10 +111,8 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 
 // prepareLink implements txn.Backend.PrepareLink. The shard refuses the name after an earlier loss, once it has the mark.
 func (inodes *InodeClient) prepareLink(ctx context.Context, inode volume.InodeID) error {
-	if inodes.writes.HasChanges(inode) {
-		if err := inodes.writes.SyncInode(ctx, inode); err != nil {
-			return err
-		}
+	if err := inodes.writes.SaveInode(ctx, inode); err != nil {
+		return err
 	}
 	return inodes.writes.Marks().Commit(ctx, inode)
 }

@@ -70,6 +70,12 @@ func (fileSystem *fileSystem) recordSave(file *openFile) {
 	}
 }
 
+// recordPublication precedes the reply to a successful rename or link. That has saved its file, which the next daemon must not mark.
+// The kernel's name need not have led to that file, so this checks all dirty slots.
+func (fileSystem *fileSystem) recordPublication() {
+	fileSystem.files.settleFiles(fileSystem.isSettled)
+}
+
 // checkFirstSave refuses to open a file for reading that lost writes before its first save. PHP's move_uploaded_file and
 // Python's shutil.move copy a file after any error of its rename, and so would replace a saved file with it.
 func (handler *handler) checkFirstSave(input *fuse.OpenIn, identity client.Inode) error {

@@ -120,3 +120,17 @@ func TestNextDaemonMarksNoFileThatAnotherMountHasRewritten(t *testing.T) {
 		requireContent(t, cluster.west+"/file", []byte("rewritten"))
 	})
 }
+
+func TestFileThatWasRenamedBeforeItsCloseSurvivesItsDaemon(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		for name, addName := range map[string]func(string, string) error{"/renamed": os.Rename, "/linked": os.Link} {
+			file := openFile(t, cluster.west+name+".tmp", os.O_WRONLY|os.O_CREATE)
+			_, err := file.WriteString("complete")
+			require.NoError(t, errors.Join(err, addName(file.Name(), cluster.west+name)))
+			cluster.Fault(devcluster.Kill, "west-0")
+			require.NoError(t, file.Close())
+			requireContent(t, cluster.west+name, []byte("complete"))
+			require.NoError(t, os.Rename(cluster.west+name, cluster.west+"/moved"))
+		}
+	})
+}

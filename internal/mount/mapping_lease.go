@@ -297,7 +297,7 @@ func (cache *mappingCache) evictOtherIdentity(inode, identity client.Inode) {
 	}
 }
 
-// releaseLeases precedes the close of the client, which cannot deregister as the writer of a pinned file.
+// releaseLeases precedes the close of the client, which cannot remove the fence of a pinned lease.
 func (cache *mappingCache) releaseLeases(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, exitEvictionTimeout)
 	defer cancel()

@@ -154,6 +154,7 @@ func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string,
 		if err != nil {
 			return entry, err
 		}
+		handler.recordPublication()
 		// The pin follows the transaction, which can be queued behind another mount's request for the pinned lease.
 		if handler.hasMappableFile(identity) {
 			finishPin, err := handler.pinSize(identity)

@@ -57,6 +57,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	if err != nil {
 		return getStatus(err)
 	}
+	handler.recordPublication()
 	moveSource(target)
 	if flags == client.RenameExchange {
 		moveTarget(source)

@@ -1,4 +1,4 @@
-"""A mount that only reads a mapping of an O_RDWR descriptor discards a paused mount's buffered append. This is a documented cost.
+"""A mount that only reads a mapping of an O_RDWR descriptor discards a paused mount's buffered append.
 
 Trigger: europe-0 appends and is paused for about 4 s. East reads a private read-only mapping. --control opens it with O_RDONLY.
 Expected: europe's fsync succeeds, since the file is unchanged.

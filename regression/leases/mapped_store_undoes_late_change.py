@@ -56,7 +56,7 @@ def check(is_control: bool) -> None:
             fill_volume(cluster)
         writers = {name: os.open(cluster.europe / name, os.O_WRONLY | (os.O_APPEND if name == "append" else 0)) for name in EXPECTED_CONTENTS}
         for name, writer in writers.items():
-            # The mount keeps the exclusive lease and its registration. The second truncation commits the write.
+            # The mount keeps the exclusive lease. The second truncation commits the write.
             os.truncate(cluster.europe / name, len(INITIAL_CONTENT))
             os.pwrite(writer, b".", 0)
             os.truncate(cluster.europe / name, len(INITIAL_CONTENT))

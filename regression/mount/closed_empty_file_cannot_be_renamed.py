@@ -1,4 +1,4 @@
-"""A new, empty file cannot be renamed if its creator is cut off right after the close, which left its registration in place.
+"""A new, empty file cannot be renamed if its creator is cut off right after the close.
 
 Trigger: europe creates and closes two files, one with O_APPEND, and is cut off. East renames each onto an existing file.
 Expected: success, because no write was lost. --control leaves out the partition.
@@ -16,7 +16,7 @@ def check(is_control: bool) -> None:
         (cluster.east / "target").write_bytes(b"old")
         for name, flags in OPEN_FLAGS.items():
             descriptor = os.open(cluster.europe / name, flags | os.O_CREAT)
-            os.dup(descriptor)  # The duplicate delays RELEASE, which would deregister in the background.
+            os.dup(descriptor)  # The duplicate delays RELEASE.
             os.close(descriptor)
         if not is_control:
             cluster.inject_fault("partition", "europe-0")

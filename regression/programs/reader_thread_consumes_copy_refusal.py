@@ -30,11 +30,10 @@ def check(is_control: bool) -> None:
         for name in [f"{trigger}{index}" for trigger in ("thread", "link") for index in range(3)]:
             (directory := cluster.west / name / "a/b").mkdir(parents=True)
             descriptors[name] = os.open(directory / "page", os.O_WRONLY | os.O_CREAT, 0o644)
-            os.write(descriptors[name], FIRST_HALF)
             if name.startswith("link") and not is_control:
                 os.link(directory / "page", directory / "alias")
         for descriptor in descriptors.values():
-            os.write(descriptor, SECOND_HALF)
+            os.write(descriptor, FIRST_HALF + SECOND_HALF)
         cluster.inject_fault("kill", "west-0")
         for descriptor in descriptors.values():
             with contextlib.suppress(OSError):

@@ -91,11 +91,14 @@ func (marker *Marker) Add(inode volume.InodeID, token uint64) {
 	marker.lastLossTime = time.Now()
 	if existing := marker.pending[inode]; existing != nil {
 		existing.token, existing.isRenewed = max(existing.token, token), true
-	} else if !marker.isClosed {
+	} else {
 		added := &mark{token: token, attempt: newAttempt(), retrySignal: make(chan struct{}, 1)}
 		marker.pending[inode] = added
 		marker.pendingCount.Add(1)
-		marker.goroutines.Go(func() { marker.runAttempts(inode, added) })
+		// After Close the mark stays pending, so that a gateway leaves it to its successor.
+		if !marker.isClosed {
+			marker.goroutines.Go(func() { marker.runAttempts(inode, added) })
+		}
 	}
 }
 

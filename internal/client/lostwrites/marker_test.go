@@ -53,3 +53,11 @@ func TestLossDuringAttemptNeedsAnotherAttempt(t *testing.T) {
 		require.Equal(t, []uint64{5, 9}, tokens)
 	})
 }
+
+func TestLossAfterCloseStaysPending(t *testing.T) {
+	marker := lostwrites.NewMarker(func(volume.InodeID, uint64) error { return nil })
+	marker.Close()
+	marker.Add(10, 5)
+	require.True(t, marker.IsPending(10))
+	require.Error(t, marker.Commit(t.Context(), 10))
+}

@@ -36,20 +36,37 @@ func (file *File) getUnsavedSessionLocked() uint64 {
 	return file.origin.session
 }
 
-// syncAndNoteSave is File.sync for a call that tells a program that its data is saved.
+// syncAndNoteSave is sync for a call that tells a program that its data is saved, unless that call fails for a loss after knownLoss.
+func (file *File) syncAndNoteSave(ctx context.Context, knownLoss *loss) error {
+	file.mu.Lock()
+	hasBytes := file.hasAddedBytes
+	file.mu.Unlock()
+	err := file.sync(ctx)
+	if err == nil && hasBytes && file.getLossSince(knownLoss) == nil {
+		file.mu.Lock()
+		file.awaitsFirstSave = false
+		file.mu.Unlock()
+	}
+	return err
+}
+
+// syncAndNoteSave also ends the refusal of an earlier loss, if the descriptor has saved bytes of its own.
 func (descriptor *Descriptor) syncAndNoteSave(ctx context.Context) error {
 	file := descriptor.file
 	file.mu.Lock()
-	hasBytes, hasOwnBytes := file.hasAddedBytes, descriptor.hasAddedBytes
+	hasOwnBytes := descriptor.hasAddedBytes
 	file.mu.Unlock()
-	if err := file.sync(ctx); err != nil || descriptor.getLoss() != nil {
-		return err
-	}
-	file.mu.Lock()
-	defer file.mu.Unlock()
-	file.awaitsFirstSave = file.awaitsFirstSave && !hasBytes
-	if lost := file.table.getUnsyncedLoss(file.id); lost != nil && hasOwnBytes {
+	err := file.syncAndNoteSave(ctx, descriptor.knownLoss)
+	if lost := file.table.getUnsyncedLoss(file.id); lost != nil && err == nil && hasOwnBytes && descriptor.getLoss() == nil {
 		lost.unsavedSession.Store(0)
+	}
+	return err
+}
+
+// SaveInode is SyncInode for a rename or link, whose caller takes the data for saved.
+func (table *Table) SaveInode(ctx context.Context, inode volume.InodeID) error {
+	if file := table.findFile(inode); file != nil {
+		return file.syncAndNoteSave(ctx, file.loss.Load())
 	}
 	return nil
 }

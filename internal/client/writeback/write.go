@@ -73,7 +73,7 @@ func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, reques
 	}
 	// Unlike Sync, this does not repeat the error of an earlier, transient loss.
 	return table.config.RunUninterrupted(ctx, func(ctx context.Context) error {
-		err := descriptor.file.sync(ctx)
+		err := descriptor.syncAndNoteSave(ctx)
 		for _, changed := range awaited {
 			err = cmp.Or(err, changed.wait(ctx))
 		}

@@ -62,7 +62,7 @@ func TestSaveWaitsForEachKindOfHolder(t *testing.T) {
 	}
 }
 
-func TestOverwriteOfFileThatHubOwnsCostsOneRoundTripPerCommit(t *testing.T) {
+func TestOverwriteOfFileThatHubOwnsCostsOneRoundTrip(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fixture) {
 		reader := cluster.connectClient("east")
 		cluster.pinOwner(reader.makeDirectory("directory"), "east")
@@ -74,8 +74,8 @@ func TestOverwriteOfFileThatHubOwnsCostsOneRoundTripPerCommit(t *testing.T) {
 			duration := measureDuration(func() { writer.saveFile(name, "2") })
 			reader.requireContent(name, "2")
 			roundTrip := netsim.DefaultRoundTrips().Get(region, "east")
-			require.GreaterOrEqual(t, duration, 2*roundTrip, region)
-			require.Less(t, duration, roundTrip*5/2, region)
+			require.GreaterOrEqual(t, duration, roundTrip, region)
+			require.Less(t, duration, roundTrip*3/2, region)
 		}
 	})
 }
