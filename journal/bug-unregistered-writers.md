@@ -16,3 +16,4 @@ A test of the fixes found the same result when a restarted daemon fenced its pre
   `TestFileOfACutOffWriterReplacesNothingButCanBeRotated`, `TestReplacementWaitsForAWriterWhoseLeaseHasExpired`.
 - **Cost (round trips counted in a simulated cluster).** An overwrite takes two instead of one. A `close` after `fsync` takes one instead of none.
   By reasoning, each save adds a log entry, and a replacing `rename` waits up to 10 s instead of 3 s for a silent writer.
+- **Since.** Registration was [removed](writer-registration-removed.md), with the scripts that asserted it.
