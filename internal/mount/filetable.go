@@ -87,7 +87,11 @@ func (file *openFile) getHandle(ctx context.Context, fileSystem *fileSystem) (*c
 func (file *openFile) bufferChange(change func() error) error {
 	file.beginChange()
 	defer file.endChange()
-	return change()
+	err := change()
+	if err == nil {
+		file.recordChange(false)
+	}
+	return err
 }
 
 func (file *openFile) beginChange() {

@@ -22,9 +22,11 @@ const releasedFlags = ^uint32(0)
 // unknownWriteToken makes the next daemon's mark apply after any truncation.
 const unknownWriteToken = math.MaxUint64
 
-// recordChangeLocked precedes the reply that accepts a change. It gives the next daemon what the mark of its loss needs.
-// isHeldBack is set if the client has not seen the change yet.
-func (file *openFile) recordChangeLocked(isHeldBack bool) {
+// recordChange precedes the reply that accepts a change. It gives the next daemon what the mark of its loss needs.
+// isHeldBack is set for a write-back, whose stores have succeeded before the client sees them.
+func (file *openFile) recordChange(isHeldBack bool) {
+	file.mu.Lock()
+	defer file.mu.Unlock()
 	var state client.InheritedState
 	if handle := file.handle.Load(); handle != nil {
 		state = handle.GetInheritedState()
@@ -35,11 +37,11 @@ func (file *openFile) recordChangeLocked(isHeldBack bool) {
 	file.slot.UnsavedSession.Store(state.UnsavedSession)
 }
 
-// recordWriteBack runs when the daemon has read a write-back, whose stores have succeeded already.
-func (file *openFile) recordWriteBack() {
+// recordUnleasedChange is recordChange for an accepted change that no lease covers.
+func (file *openFile) recordUnleasedChange() {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	file.recordChangeLocked(true)
+	file.slot.WriteToken.Store(unknownWriteToken)
 }
 
 func cleanSlot(slot *supervisor.Slot) {
@@ -184,7 +186,7 @@ func (fileSystem *fileSystem) getFileInode(file *openFile) client.Inode {
 
 // markLostWrites records that writes which the kernel has accepted for file will never be stored. Its slot must be dirty.
 func (fileSystem *fileSystem) markLostWrites(file *openFile) {
-	file.slot.WriteToken.Store(unknownWriteToken)
+	file.recordUnleasedChange()
 	fileSystem.inodes.MarkLostWrites(fileSystem.getFileInode(file))
 	// The kernel writes a page back through any descriptor, and only those with a handle learn of the loss from the client.
 	for _, other := range fileSystem.files.getAll() {

@@ -180,6 +180,7 @@ func (handler *handler) continueAppend(previous *splitAppend, data []byte) error
 func (handler *handler) holdParts(file *openFile, handle *client.Handle, parts writeRequest, callSize uint64) {
 	threadID := handler.reply.threadID
 	file.beginChange()
+	file.recordUnleasedChange()
 	handler.cache.sizes.noteLockHolder(file.inode)
 	// If the call ends here, its caller raises the size.
 	handler.admitExtension(file, parts.getBytes(), !parts.isDirect)

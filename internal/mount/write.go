@@ -25,7 +25,7 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 	}
 	// The kernel does not repeat a write-back, so its stores die with this daemon from now on. Until then the prefix says so.
 	_ = file.bufferChange(func() error {
-		file.recordWriteBack()
+		file.recordChange(true)
 		handler.prefix.Clear()
 		size, status = handler.serveWrite(input, data)
 		return nil

@@ -10,8 +10,9 @@ import (
 
 // An entry of InodeRecord.Writers with an exclusive token fences the changes of earlier leases; see checkFence.
 //
-// A client of version 3 also has an entry for as long as it buffers changes, and marks their loss through it. Under cluster version 3, a file
-// with the entry of a fenced session gains no name, except an absent one if the entry is append-only. From version 4 on, no entry bars a name.
+// A client of version 3 also has an entry for as long as it buffers changes, and marks their loss through it.
+// Under cluster version 3, a file with the entry of a fenced session gains no name, except an absent one if the
+// entry is append-only. From version 4 on, no entry bars a name.
 
 // maxFencedWriterCount is the number of entries of fenced sessions at which a registration merges them.
 const maxFencedWriterCount = 16
