@@ -2,8 +2,11 @@ package upgradetest
 
 import (
 	"context"
+	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,6 +58,22 @@ func (cluster *mixedCluster) startLoad() (stopAndCheck func()) {
 		require.NoError(t, err)
 		require.Equal(t, check.Passed, report.Verdict, "%v", report)
 		t.Logf("%d operations in %.0f s", report.OperationCount, report.DurationSeconds)
+	}
+}
+
+// verifyUnderFaults runs `kivo verify` until every one of kinds has been injected and every check has its evidence.
+func (cluster *mixedCluster) verifyUnderFaults(maxFaultDuration time.Duration, kinds ...string) {
+	t := cluster.t
+	command := exec.CommandContext(t.Context(), cluster.newBuild, "verify", "--json", "--dir", cluster.Directory,
+		"--output", cluster.makeHistoryDirectory(), "--seed", "1", "--duration", "60s", "--max-extension", "4m",
+		"--max-fault-duration", maxFaultDuration.String(), "--faults", strings.Join(kinds, ","))
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	var report check.Report
+	require.NoError(t, json.Unmarshal(output, &report), "kivo verify: %v", err)
+	require.Equal(t, check.Passed, report.Verdict, "%v", &report)
+	for _, kind := range kinds {
+		require.Positive(t, report.Faults[kind].Count, kind)
 	}
 }
 

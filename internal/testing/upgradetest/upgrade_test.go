@@ -1,9 +1,7 @@
 package upgradetest
 
 import (
-	"encoding/json"
 	"fmt"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/tools/devcluster"
-	"github.com/kivane/kivo/internal/tools/verify/check"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -48,6 +45,13 @@ func (cluster *mixedCluster) rebuildNode(name, build string) {
 	earlierLog := cluster.readLog(name)
 	cluster.restartNode(devcluster.Wipe, name, build)
 	require.Contains(cluster.t, strings.TrimPrefix(cluster.readLog(name), earlierLog), "installed snapshot")
+}
+
+func (cluster *mixedCluster) upgradeAndFinalize() {
+	for _, name := range []string{west, europe, east} {
+		cluster.restartNode(devcluster.Stop, name, cluster.newBuild)
+	}
+	cluster.Run("upgrade", "finalize")
 }
 
 func (cluster *mixedCluster) requireFinalizationError(expected string) {
@@ -114,29 +118,22 @@ func TestMixedClusterKeepsEveryPromiseUnderFaults(t *testing.T) {
 	cluster.setBuilds(west, cluster.oldBuild, cluster.newBuild)
 	cluster.setBuilds(east, cluster.newBuild, cluster.oldBuild)
 	cluster.setBuilds(europe, cluster.newBuild, cluster.oldBuild)
-	kinds := []string{"kill-node", "stop-node", "wipe", "partition-region", "handoff"}
-	command := exec.CommandContext(t.Context(), cluster.newBuild, "verify", "--json", "--dir", cluster.Directory,
-		"--output", cluster.makeHistoryDirectory(), "--seed", "1", "--duration", "60s", "--max-extension", "4m", "--max-fault-duration", "6s",
-		"--faults", strings.Join(kinds, ","))
-	command.Stderr = t.Output()
-	output, err := command.Output()
-	var report check.Report
-	require.NoError(t, json.Unmarshal(output, &report), "kivo verify: %v", err)
-	require.Equal(t, check.Passed, report.Verdict, "%v", &report)
-	for _, kind := range kinds {
-		require.Positive(t, report.Faults[kind].Count, kind)
-	}
+	cluster.verifyUnderFaults(6*time.Second, "kill-node", "stop-node", "wipe", "partition-region", "handoff")
 	cluster.requireConsistency(cluster.newBuild, oldVersion)
+}
+
+func TestOldMountsKeepEveryPromiseUnderFaultsAfterFinalization(t *testing.T) {
+	cluster := startMixedCluster(t)
+	cluster.upgradeAndFinalize()
+	cluster.verifyUnderFaults(volume.SessionTerm*3/2, "partition-mount", "pause-mount", "kill-mount")
+	cluster.requireConsistency(cluster.newBuild, newVersion)
 }
 
 // An empty disk has no format version, so nothing keeps the old build from starting on it.
 func TestOldBuildOnAnEmptyDiskIsReportedAfterFinalization(t *testing.T) {
 	cluster := startMixedCluster(t)
 	requireLocksHeld := cluster.holdLocks()
-	for _, name := range []string{west, europe, east} {
-		cluster.restartNode(devcluster.Stop, name, cluster.newBuild)
-	}
-	cluster.Run("upgrade", "finalize")
+	cluster.upgradeAndFinalize()
 	cluster.setBuilds(west, cluster.oldBuild)
 	cluster.Fault(devcluster.Wipe, west)
 	cluster.Fault(devcluster.Start, west)
