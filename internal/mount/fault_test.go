@@ -180,7 +180,9 @@ func TestCutOffMountFailsAndRecovers(t *testing.T) {
 			require.NoError(t, actual.err, method)
 			requireEqualData(t, expected, actual.data, method)
 		}
-		requireContent(t, cluster.west+"/dirty", nil)
+		requireContent(t, cluster.east+"/dirty", nil)
+		_, err = os.ReadFile(dirty.Name())
+		require.ErrorIs(t, err, unix.EIO, "the file lost writes before its first save")
 	})
 }
 
