@@ -12,6 +12,7 @@ import sys
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from polling import poll_until
 
 FILE_COUNT = 24
 WRITER_SOURCE = """
@@ -57,10 +58,8 @@ def check(is_control: bool) -> None:
                     time.sleep(duration)
                     cluster.inject_fault(end_action, "europe-node-0")
             stop_path.touch()
-            deadline = time.monotonic() + 40
-            while (blocked := [writer for writer in writers if writer.poll() is None]) and time.monotonic() < deadline:
-                time.sleep(0.2)
-            if blocked:
+            poll_until(lambda: all(writer.poll() is not None for writer in writers), timeout=40, interval=0.2)
+            if blocked := [writer for writer in writers if writer.poll() is None]:
                 print(*cluster.run_kivo("locks").stdout.splitlines()[:4], sep="\n")
                 if "--handoff" in sys.argv:
                     report_saves(cluster, "before-handoff")

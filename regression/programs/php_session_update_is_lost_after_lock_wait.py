@@ -25,9 +25,9 @@ def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster:
         command = ["timeout", "60", "php", "-r", REQUEST_SOURCE]
         holder = subprocess.Popen([*command, cluster.east, "east"], stdin=subprocess.PIPE)
-        time.sleep(3)
+        cluster.wait_for_locks("held", 1)
         waiter = subprocess.Popen([*command, cluster.west, "west"], stdin=subprocess.DEVNULL)
-        time.sleep(3)
+        cluster.wait_for_locks("waiting", 1)
         if not is_control:
             cluster.inject_fault("kill", "west-0")
         time.sleep(8)
