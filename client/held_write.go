@@ -12,6 +12,6 @@ func (handle *Handle) WriteHeld(ctx context.Context, hold *LeaseHold, data []byt
 	if err := handle.checkChange(offset, len(data)); err != nil {
 		return err
 	}
-	options := writeback.WriteOptions{Pinned: hold.pin.Lease(), IsSynchronous: handle.isSynchronous()}
+	options := writeback.WriteOptions{Held: hold.pin.Lease(), IsSynchronous: handle.isSynchronous()}
 	return convertError(handle.descriptor.Write(ctx, data, uint64(offset), options))
 }

@@ -35,6 +35,10 @@ func (cluster *testCluster) hideWesternCallers(t *testing.T) *testCluster {
 	return &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.europe}
 }
 
+func startWithoutTracing(command *exec.Cmd) error {
+	return startWithoutCapability(command, unix.CAP_SYS_PTRACE)
+}
+
 // A mount that could not identify some callers does not start.
 func TestMountNeedsAccessToCallers(t *testing.T) {
 	requireRoot(t)
@@ -42,7 +46,7 @@ func TestMountNeedsAccessToCallers(t *testing.T) {
 		for cause, start := range map[string]func(*exec.Cmd) error{
 			"another PID namespace": startInPIDNamespace,
 			"CAP_DAC_READ_SEARCH":   startWithoutFileHandles,
-			"CAP_SYS_PTRACE":        func(command *exec.Cmd) error { return startWithoutCapability(command, unix.CAP_SYS_PTRACE) },
+			"CAP_SYS_PTRACE":        startWithoutTracing,
 			"initial user namespace": func(command *exec.Cmd) error {
 				root := []syscall.SysProcIDMap{{Size: 1}}
 				command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS, UidMappings: root, GidMappings: root}
@@ -68,7 +72,7 @@ func TestDevClusterMountsWithoutAccessToCallers(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "cluster")
 	command := exec.Command(devtest.GetExecutable(t), "dev", "up", "--detach", "--shards", "4", "--dir", directory)
-	require.NoError(t, startWithoutCapability(command, unix.CAP_SYS_PTRACE))
+	require.NoError(t, startWithoutTracing(command))
 	defer func() { assert.NoError(t, devcluster.Down(t.Context(), directory)) }()
 	require.NoError(t, command.Wait())
 	writeFile(t, directory+"/mnt/west-0/file", []byte("saved"))

@@ -31,6 +31,9 @@ func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
 		if os.Geteuid() == 0 {
 			clusters["hidden_"] = cluster.hideWesternCallers(t)
 			clusters["hidden_"].runInDirectory(t, "ambiguous_truncation", testAmbiguousTruncation)
+			// This daemon sees its callers but not their calls, as under Yama.
+			untraced := cluster.addForegroundMount(t, "west", startWithoutTracing)
+			(&testCluster{cluster.Cluster, cluster.east, untraced, cluster.europe}).runInDirectory(t, "untraced", testAmbiguousTruncation)
 		}
 		for prefix, cluster := range clusters {
 			cluster.runInDirectory(t, prefix+"stores", testStoresAfterRemoteAppend)

@@ -22,13 +22,16 @@ func (cache *sizeCache) confirmRaiseLocked(inode client.Inode, node *node) {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
 		for state.rollback.lowestSize < node.pages.knownSize {
-			size := node.pages.knownSize
+			size, startTime := node.pages.knownSize, time.Now()
 			cache.mu.Unlock()
 			if cache.kernel.WaitForInodeLock(supervisor.Target{NodeID: cache.getNodeID(inode)}) != nil {
 				time.Sleep(replySlack)
 			}
 			cache.mu.Lock()
 			state.rollback.lowestSize = max(state.rollback.lowestSize, min(size, node.pages.knownSize))
+			if startTime.After(state.rollback.confirmTime) {
+				state.rollback.confirmTime = startTime
+			}
 		}
 		close(state.raiseConfirmed)
 		state.raiseConfirmed = nil

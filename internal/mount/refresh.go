@@ -25,7 +25,7 @@ func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attr
 			return err
 		}
 	}
-	if handler.reply.opcode == fusedev.OpcodeGetAttr && handler.reply.threadID == 0 {
+	if handler.reply.opcode == fusedev.OpcodeGetAttr && handler.options.AllowsHiddenCallers && !isSupervisorThread(handler.reply.threadID) {
 		defer handler.cache.sizes.waitForConfirmedRaise(inode, replySlack)
 	}
 	return handler.refreshPagesFor(&handler.reply, inode, attributes, fetchTime)

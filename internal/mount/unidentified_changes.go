@@ -26,8 +26,6 @@ var errOutdatedSize = fmt.Errorf("the call cannot be identified, and another mou
 
 var errOffsetOfAppend = fmt.Errorf("the call cannot be identified, and has RWF_NOAPPEND: %w", syscall.EOPNOTSUPP)
 
-const outdatedSizeRemedy = "repeat the call; hold a lock, or append through a descriptor with O_APPEND"
-
 // rollbackDetector bounds the sizes that the kernel may have put in a request. The cache's mutex guards it.
 type rollbackDetector struct {
 	// lowestSize is a lower bound of the kernel's sizes since the last change by this mount. A notification can raise
@@ -35,6 +33,8 @@ type rollbackDetector struct {
 	lowestSize uint64
 	// raiseTime is that of the last write or size notification. The kernel discards the replies to earlier requests.
 	raiseTime time.Time
+	// confirmTime is the last time at which no call is known to have held an earlier size: the inode's lock was free, or a write ended.
+	confirmTime time.Time
 	// partEnd is the end of the last write if that may be a part of an unidentified append, or 0. The kernel
 	// sends the next part at that offset, although it raises its size only after the last one.
 	partEnd uint64
@@ -42,7 +42,8 @@ type rollbackDetector struct {
 
 // noteWrite follows a successful write that ends at end. The kernel has at least knownSize by now.
 func (detector *rollbackDetector) noteWrite(end, knownSize uint64, mayBePart bool, now time.Time) {
-	detector.lowestSize, detector.raiseTime, detector.partEnd = max(detector.lowestSize, end), now, end
+	detector.lowestSize, detector.partEnd = max(detector.lowestSize, end), end
+	detector.raiseTime, detector.confirmTime = now, now
 	if !mayBePart {
 		detector.lowestSize, detector.partEnd = max(detector.lowestSize, knownSize), 0
 	}
@@ -63,40 +64,35 @@ func (cache *sizeCache) continuesAppend(inode client.Inode, offset uint64) bool 
 	return offset > 0 && offset == cache.nodes.useNode(inode, time.Now()).size.rollback.partEnd
 }
 
-// hadLargerSize is exact where mayBeKernelSize has only bounds: it reports whether the kernel's size has exceeded size since
+// hadLargerSize asks the kernel where mayBeKernelSize has only bounds. It reports whether the kernel's size has exceeded size since
 // the caller took the inode's lock. A raise since then is still unconfirmed, because even a reply's follows a notification.
 func (cache *sizeCache) hadLargerSize(inode client.Inode, size uint64) bool {
 	err := cache.kernel.CheckSize(supervisor.Target{NodeID: cache.getNodeID(inode)}, size)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node := cache.nodes.useNode(inode, time.Now())
-	return errors.Is(err, supervisor.ErrLargerSize) && node.size.raiseCount == 0 && node.size.rollback.lowestSize >= node.pages.knownSize
+	state := &cache.nodes.useNode(inode, time.Now()).size
+	return errors.Is(err, supervisor.ErrLargerSize) && state.raiseCount == 0 && !state.rollback.raiseTime.After(state.rollback.confirmTime)
 }
 
-// hadOtherSize reports whether the call in progress is known not to have taken size from the kernel's inode.
-func (cache *sizeCache) hadOtherSize(inode client.Inode, size uint64) bool {
-	target := supervisor.Target{NodeID: cache.getNodeID(inode)}
-	return !cache.continuesAppend(inode, size) && (cache.hadLargerSize(inode, size) || size > 0 && cache.kernel.CheckSize(target, size-1) == nil)
-}
-
-// checkFileSize fails with errOutdatedSize unless the file has size, or the kernel has had another one.
-// The caller has recalled other mounts' buffered changes.
-func (handler *handler) checkFileSize(inode client.Inode, size uint64) (hasSize bool, _ error) {
-	attributes, err := handler.getAttributes(handler.ctx, inode)
-	if err != nil || attributes.Size == size || handler.cache.sizes.hadOtherSize(inode, size) {
-		return err == nil && attributes.Size == size, err
+// hadOtherSize reports whether the call in progress has not taken size from the kernel's inode, for a file of fileSize.
+// A reply may have lowered the kernel's size during the call, so a smaller one counts only if the change replaces no data.
+func (cache *sizeCache) hadOtherSize(inode client.Inode, size, fileSize uint64) bool {
+	if cache.continuesAppend(inode, size) {
+		return false
 	}
-	return false, errOutdatedSize
+	target := supervisor.Target{NodeID: cache.getNodeID(inode)}
+	return cache.hadLargerSize(inode, size) || fileSize < size && cache.kernel.CheckSize(target, size-1) == nil
 }
 
 // admitWrite precedes every write other than a write-back. If it sets request.hold, the caller must write under that and release it.
 func (handler *handler) admitWrite(file *openFile, request *writeRequest) error {
+	sizes := handler.cache.sizes
 	if _, isIdentified := request.call.GetWriteFlags(); isIdentified {
 		return nil
 	} else if request.isAppend {
 		request.mayBePart = true
 		return handler.checkAppendOffset(file, request.offset)
-	} else if !handler.cache.sizes.mayBeKernelSize(file.inode, request.offset) {
+	} else if !sizes.mayBeKernelSize(file.inode, request.offset) {
 		return nil
 	}
 	// No other mount may append between the check and the write.
@@ -104,16 +100,19 @@ func (handler *handler) admitWrite(file *openFile, request *writeRequest) error 
 	if err != nil {
 		return err
 	}
-	if request.mayBePart, err = handler.checkFileSize(file.inode, request.offset); request.mayBePart {
+	attributes, err := handler.getAttributes(handler.ctx, file.inode)
+	request.mayBePart = attributes.Size == request.offset
+	if err == nil && (request.mayBePart || sizes.hadOtherSize(file.inode, request.offset, attributes.Size)) {
 		request.hold = hold
 		return nil
 	}
 	hold.Release()
-	if errors.Is(err, errOutdatedSize) {
-		handler.logAmbiguousChange(file.inode, err, outdatedSizeRemedy)
-		handler.endRefusedWrite(file, request)
+	if err != nil {
+		return err
 	}
-	return err
+	handler.logAmbiguousChange(file.inode, errOutdatedSize, "repeat the call; hold a lock, or append through a descriptor with O_APPEND")
+	handler.endRefusedWrite(file, request)
+	return errOutdatedSize
 }
 
 // endRefusedWrite gives the kernel the file's size, so that a repetition of the call is not ambiguous.
@@ -127,6 +126,7 @@ func (handler *handler) endRefusedWrite(file *openFile, request *writeRequest) {
 	defer cache.mu.Unlock()
 	rollback := &file.node.size.rollback
 	rollback.lowestSize, rollback.partEnd = max(rollback.lowestSize, file.node.pages.knownSize), 0
+	rollback.confirmTime = time.Now()
 }
 
 // checkAppendOffset refuses an unidentified write through a descriptor with O_APPEND that is known to have RWF_NOAPPEND.
@@ -143,21 +143,31 @@ func (handler *handler) checkAppendOffset(file *openFile, offset uint64) error {
 // It fails unless the file has that size already. The kernel ignores the result of a rollback.
 func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAttrIn) error {
 	const truncationFields = fuse.FATTR_SIZE | fuse.FATTR_FH
-	if input.Valid&truncationFields != truncationFields || !handler.cache.sizes.mayBeKernelSize(inode, input.Size) ||
-		threadinfo.IsTruncating(input.Pid) {
+	if input.Valid&truncationFields != truncationFields {
+		return nil
+	}
+	sizes := handler.cache.sizes
+	isTruncation, isIdentified := threadinfo.ReadTruncation(input.Pid)
+	if isTruncation || !isIdentified && !sizes.mayBeKernelSize(inode, input.Size) {
 		return nil
 	}
 	// A real ftruncate must not succeed without effect because another mount's change of the size is still buffered.
 	if err := handler.inodes.RecallWriters(handler.ctx, handler.aliases.GetInode(inode)); err != nil {
 		return err
 	}
-	hasSize, err := handler.checkFileSize(inode, input.Size)
-	if hasSize {
+	switch attributes, err := handler.getAttributes(handler.ctx, inode); {
+	case err != nil:
+		return err
+	case attributes.Size == input.Size:
 		input.Valid &^= fuse.FATTR_SIZE
-	} else if errors.Is(err, errOutdatedSize) {
-		handler.logAmbiguousChange(inode, err, "call fstat, and repeat the truncation")
+		return nil
+	case isIdentified:
+		return errOutdatedSize
+	case sizes.hadOtherSize(inode, input.Size, attributes.Size):
+		return nil
 	}
-	return err
+	handler.logAmbiguousChange(inode, errOutdatedSize, "call fstat, and repeat the truncation")
+	return errOutdatedSize
 }
 
 func (handler *handler) logAmbiguousChange(inode client.Inode, err error, remedy string) {

@@ -26,7 +26,8 @@ func writeWithAIO(t *testing.T, file *os.File, data []byte, offset int64, flags 
 
 func writeWithRing(t *testing.T, file *os.File, data []byte, offset int64, flags int) int64 {
 	return runOnRing(t, ringEntry{
-		opcode: ringWrite, descriptor: int32(file.Fd()), offset: offset, buffer: unsafe.SliceData(data), size: uint32(len(data)), flags: uint32(flags),
+		opcode: ringWrite, descriptor: int32(file.Fd()), offset: offset,
+		buffer: unsafe.SliceData(data), size: uint32(len(data)), flags: uint32(flags),
 	})
 }
 
@@ -47,6 +48,7 @@ func TestUnidentifiedWrites(t *testing.T) {
 					"outdated_size":      testWriteAtOutdatedSize,
 					"racing_append_flag": testRacingAppendFlag,
 					"shared_log":         testAppendsToSharedLog,
+					"rotated_log":        testAppendsToRotatedLog,
 					"database":           testDatabaseWrites,
 					"no_append_flag":     testNoAppendFlag,
 				} {
@@ -132,6 +134,16 @@ func testAppendsToSharedLog(t *testing.T, cluster *testCluster, write flaggedWri
 		require.EqualValues(t, len(record), write(t, file, record, 0, 0))
 		return true
 	})
+}
+
+// testAppendsToRotatedLog moves the kernel's size both ways during the appends. None may be taken for one with RWF_NOAPPEND.
+func testAppendsToRotatedLog(t *testing.T, cluster *testCluster, write flaggedWriter, openFlags int) {
+	appender := openFile(t, cluster.west+"/log", openFlags|os.O_APPEND|os.O_CREATE)
+	defer repeatInBackground(t, func(number int) error { return os.Truncate(cluster.east+"/log", int64(number%2*1000)) })()
+	defer repeatInBackground(t, func(int) error { return unix.Stat(appender.Name(), new(unix.Stat_t)) })()
+	for range 60 {
+		require.EqualValues(t, 4, write(t, appender, []byte("west"), 0, 0))
+	}
 }
 
 // testDatabaseWrites lets two mounts take turns under a lock. Each overwrites the other's last page, and extends the file.

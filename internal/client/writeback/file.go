@@ -72,6 +72,8 @@ type change struct {
 	mode metapb.WriteMode
 	// pinned, if set, is the lease under which the change was produced.
 	pinned *writelease.Lease
+	// isStore is set for a change that has succeeded already, as a store to a mapping.
+	isStore bool
 }
 
 // fits reports whether the change, which is made under lease, may join unsealed.
@@ -132,8 +134,7 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 	if err != nil {
 		return nil, 0, err
 	}
-	// A pinned write has succeeded already, as a store to a mapping.
-	if requested.pinned == nil && file.table.isStopped.Load() {
+	if !requested.isStore && file.table.isStopped.Load() {
 		return nil, 0, errStopped
 	}
 	if first := file.getFirstLocked(); first != nil && first.session != session {

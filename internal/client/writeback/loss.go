@@ -91,7 +91,7 @@ func (file *File) countChangeLocked(made *change, lease *writelease.Lease) {
 	switch {
 	case made.isAtomic:
 		return
-	case made.descriptor != nil && made.pinned == nil:
+	case made.descriptor != nil && !made.isStore:
 		made.descriptor.changeCount.Add(1)
 	default:
 		file.sharedChangeCount.Add(1)

@@ -14,6 +14,8 @@ import (
 type WriteOptions struct {
 	// Pinned is the lease under which the data was produced, or nil if that is now.
 	Pinned *writelease.Lease
+	// Held is like Pinned for a write that has not succeeded yet, and so can still be refused.
+	Held *writelease.Lease
 	// IsSynchronous makes the call wait until its data is durable.
 	IsSynchronous bool
 }
@@ -49,8 +51,8 @@ func (descriptor *Descriptor) Append(ctx context.Context, data []byte, options W
 // writeData can be interrupted only until the first part is buffered, since EINTR must mean that nothing was written.
 func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, requested change, options WriteOptions, add addFunc) error {
 	table := descriptor.file.table
-	// A pinned write has succeeded already, as a store to a mapping.
-	requested.descriptor, requested.pinned, requested.isAtomic = descriptor, options.Pinned, options.Pinned == nil && table.IsSpaceShort()
+	requested.descriptor, requested.pinned, requested.isStore = descriptor, cmp.Or(options.Pinned, options.Held), options.Pinned != nil
+	requested.isAtomic = !requested.isStore && table.IsSpaceShort()
 	requested.waitForCommit = func(changed *commit) error { return table.config.RunUninterrupted(ctx, changed.wait) }
 	var awaited []*commit
 	partCtx, writtenSize := ctx, 0

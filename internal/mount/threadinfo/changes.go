@@ -32,13 +32,16 @@ func (call SystemCall) GetWriteFlags() (flags uint64, isIdentified bool) {
 	return 0, call.IsKnown && slices.Contains(plainWriteCalls, call.Number)
 }
 
-// IsTruncating reports whether a thread that has caused a SETATTR of an open file's size is known to have asked for it.
-func IsTruncating(threadID uint32) bool {
-	if call := ReadSystemCall(threadID); call.IsKnown && slices.Contains(truncationCalls, call.Number) {
-		return true
+// ReadTruncation reports whether a thread that has caused a SETATTR of an open file's size has asked for a truncation.
+// isIdentified is false if /proc shows neither its call nor its stack.
+func ReadTruncation(threadID uint32) (isTruncation, isIdentified bool) {
+	call := ReadSystemCall(threadID)
+	if call.IsKnown && slices.Contains(truncationCalls, call.Number) {
+		return true, true
 	}
-	// notify_change calls this function through a pointer, so it is never inlined. The rollback of a write bypasses it.
-	return strings.Contains(ReadStack(threadID), " fuse_setattr+")
+	// notify_change calls fuse_setattr through a pointer, so it is never inlined. The rollback of a write bypasses it.
+	stack := ReadStack(threadID)
+	return strings.Contains(stack, " fuse_setattr+"), call.IsKnown || strings.Contains(stack, " fuse_")
 }
 
 // IsOutsideRename reports whether the stack shows that a thread with an unknown call, such as a worker of io_uring, waits in no rename.
