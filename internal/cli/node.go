@@ -37,6 +37,7 @@ Data moves only between the nodes of one region, and keeps three copies througho
 	command.AddCommand(
 		newNodeListCommand(global), newNodeAddCommand(global), newNodeResumeCommand(global), newNodeOutTimeoutCommand(global),
 		newNodeCompareCommand(global), newNodeTrustDiskCommand(global),
+		newNodeMarkCopyCommand(global), newNodeNewHistoryCommand(global), newNodeStampHistoryCommand(global),
 		newNodeDrainCommand(global, "drain", "Move all data off a node", "is drained and can be stopped", (*membership.Client).DrainNode),
 		newNodeDrainCommand(global, "remove", "Drain a node, live or dead, and remove it permanently",
 			"is removed and exits: disable its service and delete its data directory", newNodeRemover(global)),

@@ -28,17 +28,21 @@ On SIGINT or SIGTERM the node hands its work to other nodes and exits.`,
 		Example: "  kivo server --config /etc/kivo/node.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			path, err := global.getConfigPath()
-			if err != nil {
-				return err
-			}
-			settings, err := config.LoadNode(path)
+			settings, err := global.loadNode()
 			if err != nil {
 				return err
 			}
 			return runServer(command.Context(), settings)
 		},
 	}
+}
+
+func (global *globalOptions) loadNode() (*config.Node, error) {
+	path, err := global.getConfigPath()
+	if err != nil {
+		return nil, err
+	}
+	return config.LoadNode(path)
 }
 
 func restartProcess() {

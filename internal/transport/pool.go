@@ -66,7 +66,7 @@ func NewPool(endpoint Endpoint, getMap MapSource) *Pool {
 		cancel:      cancel,
 		endpoint:    endpoint,
 		getMap:      getMap,
-		headers:     callHeaders{protocolHeader: ProtocolVersion, fingerprintHeader: endpoint.Cluster.Fingerprint()},
+		headers:     callHeaders{protocolHeader: ProtocolVersion, fingerprintHeader: formatFingerprintHeader(endpoint.Cluster)},
 		connections: map[connectionKey]*pooledConnection{},
 	}
 }

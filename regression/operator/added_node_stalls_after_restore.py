@@ -1,5 +1,5 @@
 """Trigger: nodes that were added after a backup start beside the restored, running cluster, whose cluster.yaml lists them.
-Expected: they rebuild, and the volume is healthy.
+Expected: once they are wiped they rebuild, and the volume is healthy.
 Actual: one of them can stay without a leader for the shards that move to it. The control leaves the added nodes stopped.
 """
 

@@ -1,14 +1,13 @@
-"""Trigger: europe-node-0 misses a restore, and at first reaches only west-node-0. That node is cut off while the others abandon
-europe-node-0, which starts a new generation. west-node-0 then reaches the others before it reaches europe-node-0.
-Expected: the running nodes keep their metadata (CHANGELOG, "A node that missed a restore no longer makes the restored regions discard their metadata").
-Actual: west-node-0 takes their verification of the new generation for one of the old, and discards every replica.
-The control restores europe-node-0 too.
+"""Trigger: europe-node-0 misses a restore, and at first reaches only west-node-0. That node is cut off while europe-node-0 is wiped
+and rebuilt. west-node-0 then reaches the others before it reaches europe-node-0.
+Expected: the running nodes keep their metadata, and the volume is healthy. The control restores europe-node-0 too.
 """
 
 import json
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from restore_procedure import ClusterRestore
 
 MISSED_NODE, VICTIM = "europe-node-0", "west-node-0"
 OTHER_NODES = ("east-node-0", "east-node-1", "west-node-1", "europe-node-1")
@@ -27,7 +26,8 @@ def check(is_control: bool) -> None:
         cluster.run_kivo("status", "--wait-healthy", "60s")
         time.sleep(2)
         cluster.inject_fault("kill", "all")
-        inject_faults("restore", VICTIM, *OTHER_NODES, *([MISSED_NODE] if is_control else []))
+        restore = ClusterRestore(cluster)
+        restore.restore_nodes([VICTIM, *OTHER_NODES, *([MISSED_NODE] if is_control else [])])
         inject_faults("start", VICTIM, *OTHER_NODES)
         time.sleep(5)
         inject_faults("partition", *OTHER_NODES)
@@ -35,6 +35,9 @@ def check(is_control: bool) -> None:
         time.sleep(3)
         inject_faults("partition", VICTIM)
         time.sleep(2)
+        if not is_control:
+            restore.wipe_nodes([MISSED_NODE])
+            inject_faults("start", MISSED_NODE)
         inject_faults("heal", *OTHER_NODES)
         time.sleep(7)
         inject_faults("pause", MISSED_NODE)

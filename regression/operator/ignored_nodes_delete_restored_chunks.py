@@ -1,24 +1,20 @@
 """Trigger: a node is added to each region after a backup. Files are emptied by mistake, and all nodes are stopped at once.
 Every node that has a backup is restored, and the files are intact. Then the added nodes start again, as after a reboot of their hosts.
-Expected: "A node that was added after the backup is ignored" (runbook, "No quorum"), so the restored files stay readable.
+Expected: a node that missed the restore is ignored (runbook, "Restore the whole cluster"), so the restored files stay readable.
 Actual: the added nodes resume the collection of the discarded history, and delete the files' chunks in all three restored regions.
 The control leaves the added nodes stopped.
 """
 
 import os
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_address
+from restore_procedure import ClusterRestore
 
 REGIONS = ("east", "west", "europe")
 FILE_COUNT = 64
-
-
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def check(is_control: bool) -> None:
@@ -37,7 +33,7 @@ def check(is_control: bool) -> None:
             cluster.inject_fault(action, "all")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         for region in REGIONS:
-            cluster.run_kivo("node", "add", region, f"127.0.0.1:{find_free_port()}")
+            cluster.run_kivo("node", "add", region, reserve_address())
         cluster.inject_fault("start", "all")
         time.sleep(15)
         cluster.run_kivo("status", "--wait-healthy", "60s")
@@ -45,7 +41,7 @@ def check(is_control: bool) -> None:
         list(pool.map(lambda path: os.truncate(path, 0), paths))
         cluster.inject_fault("stop", "all")
         inject_in_each_region("stop", "0")
-        inject_in_each_region("restore", "node-0")
+        ClusterRestore(cluster).restore_nodes()
         inject_in_each_region("start", "node-0")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         cluster.run_kivo("fsck")

@@ -9,6 +9,7 @@ import json
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from restore_procedure import ClusterRestore
 
 REGIONS = ["east", "west", "europe"]
 CONTENT = "saved data"
@@ -29,8 +30,9 @@ def check(is_control: bool) -> None:
 
         if is_control:
             cluster.inject_fault("stop", "all")
+        restore = ClusterRestore(cluster)
         for region in REGIONS:
-            cluster.inject_fault("restore", region)
+            restore.restore_nodes([f"{region}-node-0"])
             cluster.inject_fault("start", region)
             time.sleep(5)
 

@@ -1,12 +1,13 @@
 """Trigger: east-node-0 is replaced after a backup. east and west are restored and start while europe, not restored yet, still runs. Then europe is restored too.
-Expected: "Otherwise they wait, and nothing is discarded" (docs/replication.md), and the volume is healthy once europe is restored.
+Expected: east and west ignore europe, and the volume is healthy once europe is restored.
 Actual: east-node-0 stores the discarded map that removes it, and exits at every start. The control stops europe first.
 """
 
-import socket
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_address
+from restore_procedure import ClusterRestore
 
 
 def check(is_control: bool) -> None:
@@ -18,9 +19,7 @@ def check(is_control: bool) -> None:
         for action in ("stop", "snapshot", "start"):
             cluster.inject_fault(action, "all")
         cluster.run_kivo("status", "--wait-healthy", "60s")
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
-        cluster.run_kivo("node", "add", "east", f"127.0.0.1:{port}")
+        cluster.run_kivo("node", "add", "east", reserve_address())
         start_node("east-node-1")
         cluster.run_kivo("node", "remove", "east-node-0")
         time.sleep(3)
@@ -29,12 +28,12 @@ def check(is_control: bool) -> None:
         path.with_name("node.yaml.removed").rename(path)
         for name in ["east-node-1"] + (["europe-node-0"] if is_control else []):
             cluster.inject_fault("kill", name)
-        for name in ("east-node-0", "west-node-0"):
-            cluster.inject_fault("restore", name)
+        restore = ClusterRestore(cluster)
+        restore.restore_nodes(["east-node-0", "west-node-0"])
         for name in ("east-node-0", "west-node-0"):
             start_node(name)
         time.sleep(8)
-        cluster.inject_fault("restore", "europe-node-0")
+        restore.restore_nodes(["europe-node-0"])
         for name in ("europe-node-0", "east-node-0"):
             start_node(name)
         time.sleep(3)

@@ -1,12 +1,11 @@
 """Trigger: a node is added to each region after a backup. Files are emptied by mistake, and all nodes are stopped at once. The backup is restored,
 and the files are intact. The operator adds a node to each region again, on other hosts. Then the first added nodes start, as after a reboot of their hosts.
-Expected: "A node that was added after the backup is ignored" (runbook, "No quorum"), so the restored files stay readable.
+Expected: a node that missed the restore is ignored (runbook, "Restore the whole cluster"), so the restored files stay readable.
 Actual: the new nodes have the IDs of the ignored ones, whose deletions the stores therefore accept. The control adds no node after the restore.
 --restore-configuration also restores the cluster.yaml beside admin.yaml.
 """
 
 import os
-import socket
 import subprocess
 import sys
 import time
@@ -14,14 +13,11 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+from ports import reserve_address
+from restore_procedure import ClusterRestore
 
 REGIONS = ("east", "west", "europe")
 FILE_COUNT = 64
-
-
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def check(is_control: bool) -> None:
@@ -41,7 +37,7 @@ def check(is_control: bool) -> None:
         configuration = (cluster.directory / "cluster.yaml").read_text()
         cluster.run_kivo("status", "--wait-healthy", "60s")
         for region in REGIONS:
-            cluster.run_kivo("node", "add", region, f"127.0.0.1:{find_free_port()}")
+            cluster.run_kivo("node", "add", region, reserve_address())
         cluster.inject_fault("start", "all")
         time.sleep(15)
         cluster.run_kivo("status", "--wait-healthy", "60s")
@@ -49,17 +45,18 @@ def check(is_control: bool) -> None:
         list(pool.map(lambda path: os.truncate(path, 0), paths))
         cluster.inject_fault("stop", "all")
         inject_in_each_region("stop", "0")
-        inject_in_each_region("restore", "node-0")
+        restore = ClusterRestore(cluster, configuration if "--restore-configuration" in sys.argv else None)
+        restore.restore_nodes()
         inject_in_each_region("start", "node-0")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         cluster.run_kivo("fsck")
 
         old_hosts = [(cluster.directory / f"nodes/{region}-node-1").rename(cluster.scratch / f"{region}-old-host") for region in REGIONS]
         if "--restore-configuration" in sys.argv:
-            (cluster.directory / "cluster.yaml").write_text(configuration)
+            (cluster.directory / "cluster.yaml").write_text(restore.cluster_file)
         if not is_control:
             for region in REGIONS:
-                cluster.run_kivo("node", "add", region, f"127.0.0.1:{find_free_port()}", "--name", f"{region}-node-2")
+                cluster.run_kivo("node", "add", region, reserve_address(), "--name", f"{region}-node-2")
             inject_in_each_region("start", "node-2")
             time.sleep(15)
             cluster.run_kivo("status", "--wait-healthy", "60s")

@@ -1,12 +1,13 @@
 """Trigger: a node is added after a backup, and keeps running while the initial nodes are restored with their cluster.yaml.
-Expected: "A node that was added after the backup is ignored" (runbook, "No quorum").
+Expected: a node that missed the restore is ignored (runbook, "Restore the whole cluster").
 Actual: `kivo status` adopts that node's cluster map, and reports the restored nodes as outdated. The control stops the added node.
 """
 
 import json
-import socket
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_address
+from restore_procedure import ClusterRestore
 
 RESTORED_NODES = ("east-node-0", "west-node-0", "europe-node-0")
 
@@ -17,17 +18,16 @@ def check(is_control: bool) -> None:
             cluster.inject_fault(action, "all")
         configuration = (cluster.directory / "cluster.yaml").read_text()
         cluster.run_kivo("status", "--wait-healthy", "60s")
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
-        cluster.run_kivo("node", "add", "east", f"127.0.0.1:{port}")
+        cluster.run_kivo("node", "add", "east", reserve_address())
         cluster.inject_fault("start", "all")
         cluster.run_kivo("status", "--wait-healthy", "60s")
 
         if is_control:
             cluster.inject_fault("kill", "east-node-1")
-        for node in RESTORED_NODES:
-            cluster.inject_fault("restore", node)
-            (cluster.directory / "nodes" / node / "cluster.yaml").write_text(configuration)
+        ClusterRestore(cluster, configuration).restore_nodes()
+        # No restored node runs yet, so no quorum can contradict the added node.
+        if (map_version := json.loads(cluster.run_kivo("status", "--json", check=False).stdout)["map_version"]) != 1:
+            raise PromiseBroken("the cluster map of the backup, with version 1", f"version {map_version}")
         for node in RESTORED_NODES:
             cluster.inject_fault("start", node)
         cluster.run_kivo("status", "--wait-healthy", "10s", check=False)

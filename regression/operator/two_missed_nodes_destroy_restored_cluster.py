@@ -1,5 +1,6 @@
-"""Trigger: two nodes per region. west-node-1 and europe-node-0 are switched off while the other four are restored and take saves. Then those two start.
-Expected: the running nodes keep their metadata (CHANGELOG, "A node that missed a restore no longer makes the restored regions discard their metadata").
+"""Trigger: two nodes per region. west-node-1 and europe-node-0 are switched off while the other four are restored and take saves. Then those two start,
+and are wiped later.
+Expected: the running nodes keep their metadata.
 Actual: running, restored nodes discard every replica. The control restores those two before they start.
 """
 
@@ -7,6 +8,7 @@ import json
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from restore_procedure import ClusterRestore
 
 MISSED_NODES = ("west-node-1", "europe-node-0")
 RESTORED_NODES = ("east-node-0", "east-node-1", "west-node-0", "europe-node-1")
@@ -22,9 +24,10 @@ def check(is_control: bool) -> None:
         for name in ("east-0", "west-0", "europe-0"):
             cluster.inject_fault("stop", name)
         cluster.inject_fault("kill", "all")
-        for action in ("restore", "start"):
-            for name in RESTORED_NODES:
-                cluster.inject_fault(action, name)
+        restore = ClusterRestore(cluster)
+        restore.restore_nodes(RESTORED_NODES)
+        for name in RESTORED_NODES:
+            cluster.inject_fault("start", name)
         cluster.inject_fault("start", "east-0")
         paths = [cluster.east / str(index) / "file" for index in range(16)]
         for path in paths:
@@ -32,8 +35,12 @@ def check(is_control: bool) -> None:
             path.write_text("saved\n")
         cluster.inject_fault("stop", "east-0")
 
-        for name in MISSED_NODES if is_control else ():
-            cluster.inject_fault("restore", name)
+        if is_control:
+            restore.restore_nodes(MISSED_NODES)
+        else:
+            cluster.inject_fault("start", "all")
+            time.sleep(10)
+            restore.wipe_nodes(MISSED_NODES)
         cluster.inject_fault("start", "all")
         status = json.loads(cluster.run_kivo("status", "--json", "--wait-healthy", "30s", check=False).stdout)
         print(*status["problems"], sep="\n")

@@ -1,17 +1,18 @@
 """Trigger: a node is added to west after a backup. Files are emptied by mistake, and all nodes are stopped at once. europe-node-0 and west-node-0 are restored.
 east-node-0 and the added node start unrestored, as after a reboot of their hosts, and have a quorum of some shards. The restored nodes start too.
 The operator then notices that east was missed, and wipes it.
-Expected: "If one region was not restored, restore or wipe it" (runbook, "No quorum"), and every chunk of the backup has three copies.
+Expected: every chunk of the backup has three copies.
 Actual: east-node-0 has those shards in both histories, so the restored stores accept its deletions. The control starts no unrestored node.
 """
 
 import json
 import os
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_address
+from restore_procedure import ClusterRestore
 
 RESTORED_NODES = ("europe-node-0", "west-node-0")
 UNRESTORED_NODES = ("east-node-0", "west-node-1")
@@ -34,9 +35,7 @@ def check(is_control: bool) -> None:
         for action in ("stop", "snapshot", "start"):
             cluster.inject_fault(action, "all")
         cluster.run_kivo("status", "--wait-healthy", "60s")
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
-        cluster.run_kivo("node", "add", "west", f"127.0.0.1:{port}")
+        cluster.run_kivo("node", "add", "west", reserve_address())
         cluster.inject_fault("start", "all")
         time.sleep(12)
         cluster.run_kivo("status", "--wait-healthy", "60s")
@@ -44,14 +43,15 @@ def check(is_control: bool) -> None:
         list(pool.map(lambda path: os.truncate(path, 0), paths))
         cluster.inject_fault("kill", "all")
         inject_in_each("stop", ("east-0", "west-0", "europe-0"))
-        inject_in_each("restore", RESTORED_NODES)
+        restore = ClusterRestore(cluster)
+        restore.restore_nodes(RESTORED_NODES)
         if is_control:
             inject_in_each("start", RESTORED_NODES)
         else:
             cluster.inject_fault("start", "all")
         time.sleep(20)
         inject_in_each("kill", UNRESTORED_NODES)
-        cluster.inject_fault("wipe", UNRESTORED_NODES[0])
+        restore.wipe_nodes(UNRESTORED_NODES[:1])
         cluster.inject_fault("start", UNRESTORED_NODES[0])
         cluster.run_kivo("status", "--wait-healthy", "30s", check=False)
         report = json.loads(cluster.run_kivo("fsck", "--json", check=False).stdout)

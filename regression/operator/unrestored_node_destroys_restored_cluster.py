@@ -1,11 +1,12 @@
 """Trigger: east and west are restored from one backup while europe is unreachable. They form a quorum and acknowledge a save. Europe returns with its disk.
-Expected: they form no quorum (runbook), or the history that they continued prevails (docs/replication.md, Witnesses).
+Expected: they ignore europe, and the file stays readable.
 Actual: both discard their replicas when europe answers. No shard ever has a quorum again, with or without europe, so the acknowledged file is lost.
 The control wipes europe before it returns.
 """
 
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from restore_procedure import ClusterRestore
 
 CONTENT = "saved after the restore\n"
 
@@ -23,17 +24,16 @@ def check(is_control: bool) -> None:
         cluster.run_kivo("status", "--wait-healthy", "60s")
         cluster.inject_fault("kill", "all")
 
+        restore = ClusterRestore(cluster)
         for region in ("east", "west"):
-            cluster.inject_fault("restore", region)
+            restore.restore_nodes([f"{region}-node-0"])
             cluster.inject_fault("start", region)
         source_path = cluster.scratch / "file"
         source_path.write_text(CONTENT)
-        result = cluster.run_kivo("cp", "--config", cluster.directory / "clients/east/client.yaml", source_path, "kivo:/file", check=False, timeout=30)
-        if result.returncode != 0 and not is_control:
-            return
+        cluster.run_kivo("cp", "--config", cluster.directory / "clients/east/client.yaml", source_path, "kivo:/file", timeout=30)
 
         if is_control:
-            cluster.inject_fault("wipe", "europe")
+            restore.wipe_nodes(["europe-node-0"])
         cluster.inject_fault("start", "europe")
         print(cluster.run_kivo("status", "--wait-healthy", "30s", check=False).stdout[:900])
         if read_file(cluster) == CONTENT:

@@ -1,24 +1,20 @@
 """Trigger: a node is added to each region after a backup. east-node-0 and west-node-0 are restored, and europe-node-0 is wiped, as the runbook allows.
 The volume is healthy and takes a save, and europe-node-0 restarts. Then the added nodes start again, as after a reboot of their hosts. Without --west-up, west-node-0 is down meanwhile.
-Expected: "A node that was added after the backup is ignored" (runbook, "No quorum"), and the saved file stays readable.
+Expected: a node that missed the restore is ignored (runbook, "Restore the whole cluster"), and the saved file stays readable.
 The control restores europe-node-0 instead of wiping it.
 """
 
 import json
 import os
-import socket
 import sys
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_address
+from restore_procedure import ClusterRestore
 
 REGIONS = ("east", "west", "europe")
 DISCARD_MESSAGE = "the data directory was wiped or rolled back"
-
-
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def check(is_control: bool) -> None:
@@ -33,16 +29,16 @@ def check(is_control: bool) -> None:
             cluster.inject_fault(action, "all")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         for region in REGIONS:
-            cluster.run_kivo("node", "add", region, f"127.0.0.1:{find_free_port()}")
+            cluster.run_kivo("node", "add", region, reserve_address())
         cluster.inject_fault("start", "all")
         time.sleep(12)
         cluster.run_kivo("status", "--wait-healthy", "60s")
 
         inject_in_each_region("stop", "0")
         cluster.inject_fault("kill", "all")
-        inject_in_each_region("restore", "node-0")
-        if not is_control:
-            cluster.inject_fault("wipe", "europe-node-0")
+        restore = ClusterRestore(cluster)
+        restore.restore_nodes(["east-node-0", "west-node-0"])
+        (restore.restore_nodes if is_control else restore.wipe_nodes)(["europe-node-0"])
         inject_in_each_region("start", "node-0")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         inject_in_each_region("start", "0")

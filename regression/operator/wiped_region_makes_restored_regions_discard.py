@@ -1,5 +1,5 @@
-"""Trigger: a restore as in the runbook ("No quorum"): east and west are restored from a backup of the stopped cluster, europe is wiped
-("restore or wipe it"), and a node that was added after the backup still runs ("is ignored").
+"""Trigger: a restore as in the runbook ("Restore the whole cluster"): east and west are restored from a backup of the stopped cluster, europe is wiped
+as it allows, and a node that was added after the backup still runs.
 With --stored-map the cluster map has changed once before the backup.
 Expected: the volume serves the content of the backup, and its cluster map can change.
 Actual: the empty disk adopts the added node's cluster map, starts a generation, and then reports that node as verified. East and west take
@@ -7,21 +7,16 @@ this for the third region's confirmation, and discard every restored replica. Th
 """
 
 import json
-import socket
 import sys
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_address
+from restore_procedure import ClusterRestore
 
 REGIONS = ["east", "west", "europe"]
 CONTENT = "saved data"
 RECOVERY_TIMEOUT = 30
-
-
-def find_free_port() -> int:
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return listener.getsockname()[1]
 
 
 def check(is_control: bool) -> None:
@@ -34,7 +29,7 @@ def check(is_control: bool) -> None:
         for action in ("stop", "snapshot", "start"):
             cluster.inject_fault(action, "all")
         cluster.run_kivo("status", "--wait-healthy", "60s")
-        cluster.run_kivo("node", "add", "west", f"127.0.0.1:{find_free_port()}")
+        cluster.run_kivo("node", "add", "west", reserve_address())
         cluster.inject_fault("start", "west-node-1")
         time.sleep(12)
         cluster.run_kivo("status", "--wait-healthy", "60s")
@@ -43,8 +38,9 @@ def check(is_control: bool) -> None:
             cluster.inject_fault("kill", "west-node-1")
         for region in REGIONS:
             cluster.inject_fault("kill", f"{region}-node-0")
-        for region in REGIONS:
-            cluster.inject_fault("wipe" if region == "europe" else "restore", f"{region}-node-0")
+        restore = ClusterRestore(cluster)
+        restore.restore_nodes(["east-node-0", "west-node-0"])
+        restore.wipe_nodes(["europe-node-0"])
         for region in REGIONS:
             cluster.inject_fault("start", f"{region}-node-0")
 

@@ -22,7 +22,7 @@ const (
 )
 
 // Cluster is the cluster file, which all processes share. It determines
-// version 1 of the cluster map, so only the addresses and AddedNodes may ever change.
+// version 1 of the cluster map, so only the addresses, AddedNodes and History may ever change.
 type Cluster struct {
 	Version             int      `yaml:"version"`
 	ID                  string   `yaml:"id"`
@@ -33,6 +33,8 @@ type Cluster struct {
 	Nodes []Member `yaml:"nodes"`
 	// AddedNodes let a process find the cluster when no initial node is left. The control log decides who is a member.
 	AddedNodes []Member `yaml:"added_nodes,omitempty"`
+	// History identifies the last restore of the whole cluster. It is empty before the first.
+	History string `yaml:"history,omitempty"`
 }
 
 // Member identifies a node and the address at which other processes reach it.
@@ -113,6 +115,11 @@ func (cluster *Cluster) Fingerprint() string {
 func (cluster *Cluster) Validate() error {
 	if cluster.Version != legacyFormatVersion && cluster.Version != FormatVersion {
 		return fmt.Errorf("version is %d: this build supports versions %d and %d", cluster.Version, legacyFormatVersion, FormatVersion)
+	}
+	if cluster.History != "" {
+		if err := ValidateName("history", cluster.History); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(
 		ValidateName("id", cluster.ID),

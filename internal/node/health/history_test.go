@@ -19,7 +19,6 @@ func TestCollectorAdoptsOnlyTheMapOfTheCurrentHistory(t *testing.T) {
 		report   *statuspb.Report
 		expected *clusterpb.ClusterMap
 	}{
-		"node 2 is not listed": {&statuspb.Report{ClusterMap: withoutAdded, HasControlQuorum: true}, withoutAdded},
 		"node 2 is rejected":   {&statuspb.Report{ClusterMap: withAdded, HasControlQuorum: true, RejectedNodes: []uint32{2}}, withAdded},
 		"node 1 lags":          {&statuspb.Report{ClusterMap: withAdded, HasControlQuorum: true}, newest},
 		"node 1 has no quorum": {&statuspb.Report{ClusterMap: withoutAdded}, newest},

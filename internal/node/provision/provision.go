@@ -54,10 +54,12 @@ type Directory struct {
 // NewCluster returns a cluster with a random ID, default sizes and no nodes.
 func NewCluster(regions []string) *config.Cluster {
 	return &config.Cluster{
-		Version: config.FormatVersion, ID: strings.ToLower(rand.Text()[:clusterIDLength]), Regions: regions,
+		Version: config.FormatVersion, ID: generateID(), Regions: regions,
 		ShardCount: volume.DefaultShardCount, PlacementGroupCount: clustermap.DefaultPlacementGroupCount,
 	}
 }
+
+func generateID() string { return strings.ToLower(rand.Text()[:clusterIDLength]) }
 
 // AddInitialMember appends a node named REGION-node-INDEX to a cluster that has not been created yet.
 func AddInitialMember(cluster *config.Cluster, region, address string) {
@@ -167,6 +169,17 @@ func (directory *Directory) WriteNode(settings config.Node) error {
 func (directory *Directory) SetAddedNodes(members []config.Member) error {
 	updated := *directory.Cluster
 	updated.AddedNodes = members
+	return directory.saveCluster(updated)
+}
+
+// StartHistory writes a new history ID to every copy of the cluster file.
+func (directory *Directory) StartHistory() error {
+	updated := *directory.Cluster
+	updated.History = generateID()
+	return directory.saveCluster(updated)
+}
+
+func (directory *Directory) saveCluster(updated config.Cluster) error {
 	if err := updated.Validate(); err != nil {
 		return err
 	}

@@ -19,6 +19,8 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
+const chunkDirectoryName = "chunks"
+
 type chunksArea struct {
 	chunks *chunkserver.Server
 	// hadChunkStore is false if this run has created the store.
@@ -26,12 +28,12 @@ type chunksArea struct {
 }
 
 func (node *Node) startChunks() (err error) {
-	node.hadChunkStore = chunkstore.Exists(node.FS, node.DataPath("chunks"))
+	node.hadChunkStore = chunkstore.Exists(node.FS, node.DataPath(chunkDirectoryName))
 	node.chunks, err = chunkserver.Open(chunkserver.Config{
 		Node:              node.ID,
 		Region:            node.Region,
 		FS:                node.FS,
-		Directory:         node.DataPath("chunks"),
+		Directory:         node.DataPath(chunkDirectoryName),
 		Capacity:          int64(node.Config.Capacity),
 		RepairRate:        int(node.Config.RepairRate),
 		ClusterMap:        node.ClusterMap,

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -27,6 +28,10 @@ type raftArea struct {
 
 // startRaft opens the metadata stores. Later start methods register their state machines with raftHost.
 func (node *Node) startRaft() error {
+	isCopied, err := node.isDirectoryCopied()
+	if err := cmp.Or(err, node.checkHistory()); err != nil {
+		return err
+	}
 	node.metadataWatchdog = disk.NewWatchdog()
 	node.Go(func(ctx context.Context) error {
 		node.metadataWatchdog.Run(ctx)
@@ -35,7 +40,7 @@ func (node *Node) startRaft() error {
 	host, err := rafthost.Open(rafthost.Config{
 		Node: node.ID, FileSystem: node.metadataWatchdog.Watch(node.FS), Directory: node.DataPath(metadataDirectoryName),
 		Network: raftNetwork{node.Mesh, node.Pool}, ClusterMap: node.ClusterMap,
-		Limits: rafthost.Limits{CacheSize: int64(node.Config.CacheSize)},
+		Limits: rafthost.Limits{CacheSize: int64(node.Config.CacheSize)}, IsCopied: isCopied,
 		Logger: node.Logger, Metrics: node.Metrics, OnStorageFailure: node.handleStorageFailure, IsDiskHung: node.isMetadataHung,
 	})
 	if err != nil {
@@ -43,6 +48,7 @@ func (node *Node) startRaft() error {
 	}
 	node.raftHost = host
 	node.OnStop(host.Close)
+	node.Go(node.renewCopyCheck)
 	node.OnDrain(host.HandOver)
 	host.RegisterService(node.Services.Allow(pki.RoleNode))
 	node.Mesh.Handle(raftChannel, host.Receive)

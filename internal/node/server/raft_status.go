@@ -15,11 +15,20 @@ import (
 
 // getDiskValidationProblem explains why a node has not validated its disk.
 func getDiskValidationProblem(status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) string {
+	if len(status.ConflictingNodes) > 0 {
+		return fmt.Sprintf("the disk is empty or older than what %s saw, and waits until the other two regions agree and can rebuild it; "+
+			"a restore of more than one region needs `kivo node new-history`",
+			strings.Join(clustermap.GetNodeNames(clusterMap, status.ConflictingNodes), ", "))
+	}
 	if len(status.AwaitedNodes) == 0 {
 		return "waiting for peers to validate the disk: a new cluster needs all initial nodes and `kivo bootstrap`, an existing one a node of another region, and an empty disk both other replicas of its shards"
 	}
-	return fmt.Sprintf("waiting for %s: no reachable node was in contact with this one until it stopped, so its disk may be an old copy; "+
-		"start what it waits for, or see `kivo node trust-disk --help`", strings.Join(clustermap.GetNodeNames(clusterMap, status.AwaitedNodes), ", "))
+	reason := "no reachable node was in contact with this one until it stopped, so its disk may be an old copy"
+	if status.IsCopied {
+		reason = "the data directory is a copy, which every node of the other regions must confirm"
+	}
+	return fmt.Sprintf("waiting for %s: %s; start what it waits for, or see `kivo node trust-disk --help`",
+		strings.Join(clustermap.GetNodeNames(clusterMap, status.AwaitedNodes), ", "), reason)
 }
 
 // groupFindings lists the groups to which each message applies.

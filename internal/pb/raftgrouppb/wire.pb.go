@@ -615,8 +615,6 @@ type DiskValidationResponse struct {
 	// The nodes whose answers the responder has found in its disk's history, and those whose answers it has not.
 	VerifiedNodes    []uint32 `protobuf:"varint,7,rep,packed,name=verified_nodes,json=verifiedNodes,proto3" json:"verified_nodes,omitempty"`
 	ConflictingNodes []uint32 `protobuf:"varint,8,rep,packed,name=conflicting_nodes,json=conflictingNodes,proto3" json:"conflicting_nodes,omitempty"`
-	// For each of conflicting_nodes, its latest generation that is known to have another history.
-	ConflictingGenerations []uint64 `protobuf:"varint,13,rep,packed,name=conflicting_generations,json=conflictingGenerations,proto3" json:"conflicting_generations,omitempty"`
 	// For each of verified_nodes, its latest known generation.
 	VerifiedGenerations []uint64 `protobuf:"varint,14,rep,packed,name=verified_generations,json=verifiedGenerations,proto3" json:"verified_generations,omitempty"`
 	// The generation of the responder's own disk.
@@ -713,13 +711,6 @@ func (x *DiskValidationResponse) GetVerifiedNodes() []uint32 {
 func (x *DiskValidationResponse) GetConflictingNodes() []uint32 {
 	if x != nil {
 		return x.ConflictingNodes
-	}
-	return nil
-}
-
-func (x *DiskValidationResponse) GetConflictingGenerations() []uint64 {
-	if x != nil {
-		return x.ConflictingGenerations
 	}
 	return nil
 }
@@ -1235,7 +1226,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"6\n" +
 	"\x15DiskValidationRequest\x12\x1d\n" +
 	"\n" +
-	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\x86\x05\n" +
+	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\xd3\x04\n" +
 	"\x16DiskValidationResponse\x12\x1d\n" +
 	"\n" +
 	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\x12%\n" +
@@ -1245,8 +1236,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\x10relayed_position\x18\x05 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0frelayedPosition\x12!\n" +
 	"\fis_validated\x18\x06 \x01(\bR\visValidated\x12%\n" +
 	"\x0everified_nodes\x18\a \x03(\rR\rverifiedNodes\x12+\n" +
-	"\x11conflicting_nodes\x18\b \x03(\rR\x10conflictingNodes\x127\n" +
-	"\x17conflicting_generations\x18\r \x03(\x04R\x16conflictingGenerations\x121\n" +
+	"\x11conflicting_nodes\x18\b \x03(\rR\x10conflictingNodes\x121\n" +
 	"\x14verified_generations\x18\x0e \x03(\x04R\x13verifiedGenerations\x12\x1e\n" +
 	"\n" +
 	"generation\x18\t \x01(\x04R\n" +
@@ -1254,7 +1244,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\rstored_groups\x18\n" +
 	" \x03(\rR\fstoredGroups\x12%\n" +
 	"\x0erunning_groups\x18\v \x03(\rR\rrunningGroups\x12&\n" +
-	"\x0fpeer_led_groups\x18\f \x03(\rR\rpeerLedGroups\"h\n" +
+	"\x0fpeer_led_groups\x18\f \x03(\rR\rpeerLedGroupsJ\x04\b\r\x10\x0e\"h\n" +
 	"\x11MembershipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12#\n" +

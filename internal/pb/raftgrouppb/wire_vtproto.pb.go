@@ -31,6 +31,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Heartbeat = m.Heartbeat.CloneVT()
 	r.DiskValidationRequest = m.DiskValidationRequest.CloneVT()
 	r.DiskValidationResponse = m.DiskValidationResponse.CloneVT()
+	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.LatencyProbe = m.LatencyProbe
 	r.LatencyProbeReply = m.LatencyProbeReply
 	if rhs := m.Messages; rhs != nil {
@@ -46,13 +47,6 @@ func (m *Envelope) CloneVT() *Envelope {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.SyncNotices = tmpContainer
-	}
-	if rhs := m.ClusterMap; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
-			r.ClusterMap = vtpb.CloneVT()
-		} else {
-			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
-		}
 	}
 	if rhs := m.MembershipRequests; rhs != nil {
 		tmpContainer := make([]*MembershipRequest, len(rhs))
@@ -245,11 +239,6 @@ func (m *DiskValidationResponse) CloneVT() *DiskValidationResponse {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ConflictingNodes = tmpContainer
-	}
-	if rhs := m.ConflictingGenerations; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ConflictingGenerations = tmpContainer
 	}
 	if rhs := m.VerifiedGenerations; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -498,24 +487,12 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if m.ClusterMap != nil {
-		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ClusterMap)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -1044,14 +1021,14 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x72
 	}
-	if len(m.ConflictingGenerations) > 0 {
+	if len(m.PeerLedGroups) > 0 {
 		var pksize4 int
-		for _, num := range m.ConflictingGenerations {
+		for _, num := range m.PeerLedGroups {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.ConflictingGenerations {
+		for _, num := range m.PeerLedGroups {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1062,16 +1039,16 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
-		dAtA[i] = 0x6a
+		dAtA[i] = 0x62
 	}
-	if len(m.PeerLedGroups) > 0 {
+	if len(m.RunningGroups) > 0 {
 		var pksize6 int
-		for _, num := range m.PeerLedGroups {
+		for _, num := range m.RunningGroups {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.PeerLedGroups {
+		for _, num := range m.RunningGroups {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1082,16 +1059,16 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
-		dAtA[i] = 0x62
+		dAtA[i] = 0x5a
 	}
-	if len(m.RunningGroups) > 0 {
+	if len(m.StoredGroups) > 0 {
 		var pksize8 int
-		for _, num := range m.RunningGroups {
+		for _, num := range m.StoredGroups {
 			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize8
 		j7 := i
-		for _, num := range m.RunningGroups {
+		for _, num := range m.StoredGroups {
 			for num >= 1<<7 {
 				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1102,16 +1079,21 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
-		dAtA[i] = 0x5a
+		dAtA[i] = 0x52
 	}
-	if len(m.StoredGroups) > 0 {
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x48
+	}
+	if len(m.ConflictingNodes) > 0 {
 		var pksize10 int
-		for _, num := range m.StoredGroups {
+		for _, num := range m.ConflictingNodes {
 			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize10
 		j9 := i
-		for _, num := range m.StoredGroups {
+		for _, num := range m.ConflictingNodes {
 			for num >= 1<<7 {
 				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1122,21 +1104,16 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x42
 	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x48
-	}
-	if len(m.ConflictingNodes) > 0 {
+	if len(m.VerifiedNodes) > 0 {
 		var pksize12 int
-		for _, num := range m.ConflictingNodes {
+		for _, num := range m.VerifiedNodes {
 			pksize12 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize12
 		j11 := i
-		for _, num := range m.ConflictingNodes {
+		for _, num := range m.VerifiedNodes {
 			for num >= 1<<7 {
 				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1146,26 +1123,6 @@ func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 			j11++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
-		i--
-		dAtA[i] = 0x42
-	}
-	if len(m.VerifiedNodes) > 0 {
-		var pksize14 int
-		for _, num := range m.VerifiedNodes {
-			pksize14 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize14
-		j13 := i
-		for _, num := range m.VerifiedNodes {
-			for num >= 1<<7 {
-				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j13++
-			}
-			dAtA[j13] = uint8(num)
-			j13++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -1612,13 +1569,7 @@ func (m *Envelope) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterMap != nil {
-		if size, ok := interface{}(m.ClusterMap).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ClusterMap)
-		}
+		l = m.ClusterMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.MembershipRequests) > 0 {
@@ -1869,13 +1820,6 @@ func (m *DiskValidationResponse) SizeVT() (n int) {
 	if len(m.PeerLedGroups) > 0 {
 		l = 0
 		for _, e := range m.PeerLedGroups {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.ConflictingGenerations) > 0 {
-		l = 0
-		for _, e := range m.ConflictingGenerations {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -2322,16 +2266,8 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ClusterMap == nil {
 				m.ClusterMap = &clusterpb.ClusterMap{}
 			}
-			if unmarshal, ok := interface{}(m.ClusterMap).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ClusterMap); err != nil {
-					return err
-				}
+			if err := m.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 9:
@@ -4137,82 +4073,6 @@ func (m *DiskValidationResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PeerLedGroups", wireType)
-			}
-		case 13:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.ConflictingGenerations = append(m.ConflictingGenerations, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.ConflictingGenerations) == 0 {
-					m.ConflictingGenerations = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.ConflictingGenerations = append(m.ConflictingGenerations, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingGenerations", wireType)
 			}
 		case 14:
 			if wireType == 0 {

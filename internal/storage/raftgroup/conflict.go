@@ -13,52 +13,35 @@ import (
 
 // A peer conflicts with this disk if it has seen a position that the disk lacks. Nothing of such a peer is used.
 // Rebuilding needs both other regions, so a node discards its replicas only once the third region is known to have no
-// conflict with that peer. If it has one too, two regions were restored together. Their history prevails if it has
-// started to run, and the peer is abandoned. Otherwise nothing is discarded, and both wait for an operator.
-
-// conflictVerdict is what the third region's answers imply for a conflict.
-type conflictVerdict uint8
-
-const (
-	conflictUndecided conflictVerdict = iota
-	localDiskStale
-	peerDiskStale
-)
+// conflict with that peer. If it has one too, two regions were rolled back without a new history ID. Nothing is then
+// discarded until an operator declares the restore or wipes the peer.
 
 func (validator *diskValidator) getRegion(node volume.NodeID) uint32 {
 	return clustermap.GetNode(validator.shared.clusterMap, node).GetRegion()
 }
 
-func (validator *diskValidator) decideConflict(conflicting *peer) conflictVerdict {
+// isProvedStale reports whether the third region's answers confirm that conflicting, and not this disk, is current.
+func (validator *diskValidator) isProvedStale(conflicting *peer) bool {
 	disk := &validator.shared.disk
 	if !disk.record.IsInitialized || disk.isAbandonedBy(conflicting.answer) {
-		return localDiskStale
+		return true
 	}
-	verdict := conflictUndecided
 	// The third region's nodes may all have joined after this disk's map. A running quorum shows that they agree with the peer.
-	if !disk.isValidated && len(conflicting.answer.RunningGroups)+len(conflicting.answer.PeerLedGroups) > 0 {
-		verdict = localDiskStale
-	}
+	isConfirmed := !disk.isValidated && len(conflicting.answer.RunningGroups)+len(conflicting.answer.PeerLedGroups) > 0
 	for _, third := range validator.peers.getOtherNodes() {
 		switch region := validator.getRegion(third.id); {
 		case region == validator.getRegion(validator.shared.ID) || region == validator.getRegion(conflicting.id):
 		case third.isVerified && slices.Contains(third.answer.ConflictingNodes, uint32(conflicting.id)):
-			if disk.isValidated || third.answer.IsValidated {
-				return peerDiskStale
-			}
-			return conflictUndecided
-		case third.isConflicting || slices.Contains(third.answer.GetVerifiedNodes(), uint32(conflicting.id)):
-			verdict = localDiskStale
+			return false
+		case third.isConflicting || third.hasVerified(conflicting):
+			isConfirmed = true
 		}
 	}
-	if disk.isValidated && !validator.doTrustedPeersConfirm(conflicting) {
-		return conflictUndecided
-	}
-	return verdict
+	return isConfirmed && (!disk.isValidated || validator.doTrustedPeersConfirm(conflicting))
 }
 
 // doTrustedPeersConfirm reports whether the trusted peers of the other regions, if there are any, accept the history of conflicting.
-// A running disk has its quorums with those. Nodes that a restore has left out also agree with each other, but cannot rebuild it.
+// A running disk has its quorums with those, and no others can rebuild it.
 func (validator *diskValidator) doTrustedPeersConfirm(conflicting *peer) bool {
 	trusted := slices.DeleteFunc(validator.peers.getOtherNodes(), func(other *peer) bool {
 		return !other.isTrusted() || validator.getRegion(other.id) == validator.getRegion(validator.shared.ID)
@@ -79,23 +62,14 @@ func (validator *diskValidator) doTrustedPeersConfirm(conflicting *peer) bool {
 		slices.ContainsFunc(trusted, func(other *peer) bool { return other.hasVerified(conflicting) }) && !slices.ContainsFunc(trusted, mayConflict)
 }
 
-// resolveConflicts abandons the peers whose history has lost, and reports whether this disk's has.
+// resolveConflicts updates conflictingNodes, and reports whether this disk is stale.
 func (validator *diskValidator) resolveConflicts() (isStale bool) {
 	validator.conflictingNodes = nil
 	for _, peer := range validator.peers.getOtherNodes() {
-		if !peer.isConflicting || peer.isAbandoned() {
-			continue
+		if peer.isConflicting && !peer.isAbandoned() {
+			isStale = isStale || validator.isProvedStale(peer)
+			validator.conflictingNodes = append(validator.conflictingNodes, peer.id)
 		}
-		switch validator.decideConflict(peer) {
-		case peerDiskStale:
-			validator.shared.Logger.Warn("two regions were restored without a peer; abandoning its replicas", "peer_id", peer.id)
-			validator.abandonPeer(peer)
-			continue
-		case localDiskStale:
-			isStale = true
-		case conflictUndecided:
-		}
-		validator.conflictingNodes = append(validator.conflictingNodes, peer.id)
 	}
 	return isStale
 }

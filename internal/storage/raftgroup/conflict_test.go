@@ -19,21 +19,21 @@ func TestRunningDiskIsStaleOnlyIfItsTrustedPeersConfirm(t *testing.T) {
 	for _, peer := range node.peers.getOtherNodes() {
 		peer.answer, peer.isConflicting = &raftgrouppb.DiskValidationResponse{}, !peer.isVerified
 	}
-	require.Equal(t, conflictUndecided, node.validator.decideConflict(added))
+	require.False(t, node.validator.isProvedStale(added))
 
 	europePeer.answer.VerifiedNodes = []uint32{4}
-	require.Equal(t, conflictUndecided, node.validator.decideConflict(added))
+	require.False(t, node.validator.isProvedStale(added))
 	westPeer.answer.VerifiedNodes = []uint32{4}
-	require.Equal(t, localDiskStale, node.validator.decideConflict(added))
+	require.True(t, node.validator.isProvedStale(added))
 	westPeer.answer.VerifiedGenerations = []uint64{1}
-	require.Equal(t, conflictUndecided, node.validator.decideConflict(added), "node 4 has been rebuilt since its answer")
+	require.False(t, node.validator.isProvedStale(added), "node 4 has been rebuilt since its answer")
 	westPeer.answer = &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}}
-	require.Equal(t, conflictUndecided, node.validator.decideConflict(added))
+	require.False(t, node.validator.isProvedStale(added))
 	europePeer.answer = &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}}
-	require.Equal(t, peerDiskStale, node.validator.decideConflict(added))
+	require.False(t, node.validator.isProvedStale(added))
 
 	westPeer.isVerified, europePeer.isVerified = false, false
-	require.Equal(t, localDiskStale, node.validator.decideConflict(added))
+	require.True(t, node.validator.isProvedStale(added))
 }
 
 // newValidatedFixture returns a follower with an initialized disk, and an answer from each peer.
@@ -70,34 +70,4 @@ func TestNodeThatAwaitsAWitnessAsksVerifiedPeersAgain(t *testing.T) {
 	fixture.node.validator.awaitedNodes = []volume.NodeID{europe}
 	fixture.node.validator.refreshAnswers()
 	require.NotNil(t, fixture.node.peers.getPeer(west).urgent.envelope.GetDiskValidationRequest())
-}
-
-func TestForeignPeerIsAbandonedOnlyForAConflictWithItsCurrentGeneration(t *testing.T) {
-	for name, test := range map[string]struct {
-		answerGeneration, relayedGeneration uint64
-		isAbandoned                         bool
-	}{
-		"current conflict": {1, 1, true}, "outdated conflict": {2, 1, false}, "delayed answer": {1, 2, false},
-	} {
-		fixture := newValidatedFixture(t)
-		foreign := fixture.node.peers.getPeer(4)
-		foreign.witness.IsForeign = true
-		foreign.witness.RelayedPosition = &raftgrouppb.DiskPosition{Generation: test.relayedGeneration, BootNonce: 1}
-		for _, trusted := range []volume.NodeID{west, europe} {
-			fixture.receiveAnswer(trusted, &raftgrouppb.DiskValidationResponse{ConflictingNodes: []uint32{4}, ConflictingGenerations: []uint64{1}})
-		}
-		fixture.receiveAnswer(foreign.id, &raftgrouppb.DiskValidationResponse{Generation: test.answerGeneration})
-		require.Equal(t, test.isAbandoned, foreign.isAbandoned(), name)
-	}
-}
-
-func TestAnswerNamesTheGenerationOfEachConflict(t *testing.T) {
-	node := newValidatedFixture(t).node
-	conflicting, abandoned := node.peers.getPeer(west), node.peers.getPeer(europe)
-	conflicting.isVerified, conflicting.isConflicting, conflicting.answer.Generation = false, true, 2
-	abandoned.answer.Generation = 3
-	node.validator.abandonPeer(abandoned)
-	abandoned.answer.Generation = 4
-	node.validator.sendAnswer(conflicting, 1)
-	require.Equal(t, []uint64{2, 3}, conflicting.urgent.envelope.DiskValidationResponse.ConflictingGenerations)
 }

@@ -89,17 +89,6 @@ func (validator *diskValidator) admitEnvelope(sender *peer, envelope *raftgroupp
 // isTrusted reports whether the peer is known to share this disk's history.
 func (peer *peer) isTrusted() bool { return peer.isVerified && !peer.isAbandoned() }
 
-// getConflictingGeneration returns the latest generation of a conflicting or abandoned peer that is known to have another history.
-func (peer *peer) getConflictingGeneration() (generation uint64) {
-	if peer.isAbandoned() {
-		generation = peer.witness.RelayedPosition.Generation - 1
-	}
-	if peer.isConflicting {
-		generation = max(generation, peer.answer.Generation)
-	}
-	return generation
-}
-
 func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 	if peer.requestNonce != bootNonce {
 		peer.requestNonce, peer.requestTime = bootNonce, validator.shared.now
@@ -117,7 +106,6 @@ func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 			answer.PeerLedGroups = append(answer.PeerLedGroups, validator.getLedGroups(other, peer)...)
 		} else if other.isConflicting || other.isAbandoned() {
 			answer.ConflictingNodes = append(answer.ConflictingNodes, uint32(other.id))
-			answer.ConflictingGenerations = append(answer.ConflictingGenerations, other.getConflictingGeneration())
 		}
 	}
 	for _, slot := range validator.slots {
@@ -151,7 +139,7 @@ func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrou
 	if sender.isAbandoned() && (!answer.IsInitialized || answer.Generation < sender.witness.RelayedPosition.GetGeneration()) {
 		return
 	}
-	if sender.isVerified && !answer.IsInitialized || sender.witness.IsForeign && !validator.admitForeignPeer(sender, answer.Generation) {
+	if sender.isVerified && !answer.IsInitialized || sender.witness.IsForeign && !validator.admitForeignPeer(sender) {
 		return
 	}
 	if answer.InitialMapDigest != validator.shared.disk.record.InitialMapDigest {

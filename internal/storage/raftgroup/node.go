@@ -32,6 +32,8 @@ type Environment interface {
 // NodeConfig describes a Node.
 type NodeConfig struct {
 	ID volume.NodeID
+	// IsCopied is set if the disk is known to be a copy. Every peer of another region must then confirm it.
+	IsCopied bool
 	// InitialMap is version 1 of the cluster map.
 	InitialMap  *clusterpb.ClusterMap
 	Store       Store

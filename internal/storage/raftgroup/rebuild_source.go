@@ -10,7 +10,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// After a restore, the peers that answer may belong to several histories. An empty or old disk joins one only if that
+// After TrustDisk, the peers that answer may belong to several histories. An empty or old disk joins one only if that
 // history alone can rebuild it, and takes no map from another. Until then it starts no generation: that would
 // discard a restored disk, or turn the real one, which may only be unmounted, into an old copy.
 
@@ -25,12 +25,6 @@ type peerHistory struct {
 
 func (peer *peer) hasVerified(other *peer) bool {
 	return slices.Contains(peer.answer.GetVerifiedNodes(), uint32(other.id))
-}
-
-// hasConflictWith reports whether the peer's answer has a conflict with generation of other. One with an earlier generation has ended.
-func (peer *peer) hasConflictWith(other *peer, generation uint64) bool {
-	index, generations := slices.Index(peer.answer.GetConflictingNodes(), uint32(other.id)), peer.answer.GetConflictingGenerations()
-	return index >= 0 && index < len(generations) && generations[index] >= generation
 }
 
 func (validator *diskValidator) isListed(node volume.NodeID) bool {
@@ -143,23 +137,15 @@ func (validator *diskValidator) excludeOtherHistories(source *peerHistory) {
 }
 
 // admitForeignPeer reports whether a trusted peer has verified foreign, whose answer may then be used.
-func (validator *diskValidator) admitForeignPeer(foreign *peer, generation uint64) bool {
+func (validator *diskValidator) admitForeignPeer(foreign *peer) bool {
 	trusted := slices.DeleteFunc(validator.peers.getOtherNodes(), func(other *peer) bool { return !other.isTrusted() })
 	if slices.ContainsFunc(trusted, func(other *peer) bool { return other.hasVerified(foreign) }) {
 		foreign.witness.IsForeign = false
 		validator.storeWitnessRecord(foreign)
 		return true
 	}
-	conflictingRegions := make(map[uint32]bool)
 	for _, other := range trusted {
-		if validator.peers.requestDiskValidation(other); other.hasConflictWith(foreign, generation) {
-			conflictingRegions[validator.getRegion(other.id)] = true
-		}
-	}
-	// abandonPeer covers the highest known generation, which a delayed answer may precede.
-	if len(conflictingRegions) >= quorumSize && generation >= foreign.getHighestPosition().GetGeneration() {
-		validator.shared.Logger.Warn("two regions were restored without a peer; abandoning its replicas", "peer_id", foreign.id)
-		validator.abandonPeer(foreign)
+		validator.peers.requestDiskValidation(other)
 	}
 	return false
 }

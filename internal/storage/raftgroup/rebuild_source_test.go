@@ -21,13 +21,13 @@ func TestDrainedPeerIsRebuildSourceOnlyIfEveryGroupHasALeader(t *testing.T) {
 	for _, group := range groups {
 		GetPlacement(drained.answerMap, group).Nodes = []uint32{uint32(east), 4, 5}
 	}
-	require.Equal(t, conflictUndecided, node.validator.decideConflict(drained))
+	require.False(t, node.validator.isProvedStale(drained))
 	for _, group := range groups {
 		require.Nil(t, node.validator.findRebuildSource())
 		drained.answer.PeerLedGroups = append(drained.answer.PeerLedGroups, uint32(group))
 	}
 	require.NotNil(t, node.validator.findRebuildSource())
-	require.Equal(t, localDiskStale, node.validator.decideConflict(drained))
+	require.True(t, node.validator.isProvedStale(drained))
 }
 
 func TestAnswerRelaysOnlyTrustedLeadersAfterQuorumLossDelay(t *testing.T) {

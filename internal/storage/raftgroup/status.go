@@ -11,6 +11,8 @@ import (
 type Status struct {
 	// IsDiskValidated is false while the node waits for its peers to confirm its disk.
 	IsDiskValidated bool `json:"is_checked_in"`
+	// IsCopied is that of NodeConfig.
+	IsCopied bool `json:"is_copied,omitempty"`
 	// AwaitedNodes are the unreachable nodes that alone can tell whether the disk is an old copy.
 	AwaitedNodes []volume.NodeID `json:"awaited_nodes,omitempty"`
 	// ConflictingNodes have seen state that the disk lacks, and the third region has not decided which history prevails.
@@ -83,7 +85,7 @@ func (node *Node) publishStatus() {
 	status := &Status{
 		IsDiskValidated: shared.disk.isValidated, AwaitedNodes: node.validator.awaitedNodes, WasRolledBack: node.validator.wasRolledBack,
 		DiskGeneration: shared.disk.record.Generation, MapVersion: shared.clusterMap.Version,
-		ConflictingNodes: node.validator.conflictingNodes,
+		ConflictingNodes: node.validator.conflictingNodes, IsCopied: shared.IsCopied,
 	}
 	for _, peer := range node.peers.getOtherNodes() {
 		if peer.isTrusted() {

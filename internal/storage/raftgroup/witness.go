@@ -103,7 +103,9 @@ func (validator *diskValidator) finishIfWitnessed(witnessedPosition *raftgrouppb
 		switch {
 		// Two nodes of one region are no quorum.
 		case validator.getRegion(peer.id) == validator.getRegion(validator.shared.ID), peer.isWitness():
-		case contact.GetGeneration() < validator.shared.disk.record.Generation || comparePositions(contact, witnessedPosition) <= 0:
+		// The contacts of a copy end when it was taken, and the original may have continued with any peer.
+		case !validator.shared.IsCopied &&
+			(contact.GetGeneration() < validator.shared.disk.record.Generation || comparePositions(contact, witnessedPosition) <= 0):
 		case peer.isAbandoned():
 			isOverridden = true
 		default:

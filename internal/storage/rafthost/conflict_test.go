@@ -46,12 +46,20 @@ func (history *history) discardEntries(node volume.NodeID, lastIndexes map[raftg
 	}
 }
 
-func TestTwoRestoredRegionsPrevailOverALatePeer(t *testing.T) {
+func TestTwoRunningRestoredRegionsIgnoreALatePeerUntilItIsWiped(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		restoreTwoRegions(cluster)
 		cluster.start(east)
 		cluster.start(west)
 		cluster.write(east, 0, 5, 100)
+		cluster.start(europe)
+		time.Sleep(10 * time.Second)
+		cluster.write(east, 0, 5, 100)
+		require.Equal(t, []volume.NodeID{europe}, cluster.getHost(east).GetStatus().RejectedNodes)
+		require.Zero(t, cluster.getHost(europe).GetStatus().DiskGeneration, "only an operator discards the newer history")
+
+		cluster.losePower(0, europe)
+		cluster.replaceDisk(europe, vfs.NewCrashableMem())
 		cluster.start(europe)
 		cluster.verifyReplicas()
 		require.Zero(t, cluster.getHost(east).GetStatus().DiskGeneration)

@@ -52,12 +52,14 @@ type Limits struct {
 	ChecksumInterval time.Duration
 }
 
-// Config describes a Host. All fields but Limits are required.
+// Config describes a Host. All fields but Limits and IsCopied are required.
 type Config struct {
 	Node       volume.NodeID
 	FileSystem vfs.FS
 	Directory  string
 	Network    Network
+	// IsCopied is that of raftgroup.NodeConfig.
+	IsCopied bool
 	// ClusterMap must hold version 1. The Host updates it from its disk and its peers.
 	ClusterMap *clustermap.Holder
 	Limits     Limits
@@ -142,7 +144,7 @@ func (host *Host) openNode() (err error) {
 	_, _ = cryptorand.Read(seed[:]) // crypto/rand.Read never fails.
 	host.node, err = raftgroup.NewNode(raftgroup.NodeConfig{
 		ID: config.Node, InitialMap: config.ClusterMap.Get(), Store: host.store, Environment: environment{config.Network, host},
-		Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger, Wake: host.events.wake,
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger, Wake: host.events.wake, IsCopied: config.IsCopied,
 		MaxLogSize: config.Limits.MaxLogSize, ChecksumInterval: config.Limits.ChecksumInterval, IsEarlyCommitDisabled: config.isEarlyCommitDisabled,
 	})
 	if err != nil {

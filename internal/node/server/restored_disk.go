@@ -1,0 +1,159 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/storage/disk"
+)
+
+// A restore is declared by an operator or detected in the data directory. See journal/declared-restores.md.
+const (
+	// historyFileName holds the config.Cluster.History of the directory. It is absent before the first declared restore.
+	historyFileName = "history"
+	// copyCheckFileName holds its own inode number and birth time, which no copy of the file has. Each run
+	// replaces it, so that a tool that restores only changed files also restores this one.
+	copyCheckFileName = "copy-check"
+	// markedCopyText never equals a result of formatInode.
+	markedCopyText      = "marked as a copy"
+	temporarySuffix     = ".tmp"
+	copyCheckRetryDelay = 10 * time.Second
+)
+
+// checkHistory refuses a directory of another history than the cluster file's. A new directory joins that history.
+func (node *Node) checkHistory() error {
+	stored, _, err := node.readDataFile(historyFileName)
+	expected := node.Config.Cluster.History
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if stored == expected {
+		return nil
+	}
+	if hasStores, err := node.hasStores(); err != nil {
+		return err
+	} else if !hasStores {
+		return node.writeDataFile(historyFileName, func(vfs.File) string { return expected })
+	}
+	return fmt.Errorf("data directory %s has history %q, but the cluster file has history %q: if the cluster file is current, "+
+		"restore the directory and run `kivo node stamp-history`, or wipe it", node.Config.DataDirectory, stored, expected)
+}
+
+func (node *Node) hasStores() (bool, error) {
+	names, err := node.FS.List(node.Config.DataDirectory)
+	return slices.Contains(names, metadataDirectoryName) || slices.Contains(names, chunkDirectoryName), err
+}
+
+// isDirectoryCopied is false for a directory that has never stored copyCheckFileName.
+func (node *Node) isDirectoryCopied() (bool, error) {
+	stored, inode, err := node.readDataFile(copyCheckFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return stored != inode, err
+}
+
+// renewCopyCheck waits until the disk is validated, so that a copy remains one across restarts until then.
+func (node *Node) renewCopyCheck(ctx context.Context) error {
+	for wait.Sleep(ctx, initializationPollPeriod) == nil {
+		if !node.raftHost.GetStatus().IsDiskValidated {
+			continue
+		}
+		err := node.writeDataFile(copyCheckFileName, formatInode)
+		if err == nil {
+			break
+		}
+		// A node with a full disk must keep running, so that space can be freed.
+		node.Logger.Warn("cannot renew the file that detects a copy of the data directory; retrying", "error", err)
+		_ = wait.Sleep(ctx, copyCheckRetryDelay) // The loop ends with ctx.
+	}
+	return nil
+}
+
+// formatInode returns "" for a file in memory.
+func formatInode(file vfs.File) string {
+	var status unix.Statx_t
+	if file.Fd() == vfs.InvalidFd || unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &status) != nil {
+		return ""
+	}
+	return fmt.Sprintf("inode %d, created at %d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
+}
+
+// readDataFile returns the line in a file of the data directory, and the file's formatInode.
+func (node *Node) readDataFile(name string) (line, inode string, err error) {
+	file, err := node.FS.Open(node.DataPath(name))
+	if err != nil {
+		return "", "", err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxIdentitySize))
+	return strings.TrimSpace(string(content)), formatInode(file), err
+}
+
+// writeDataFile atomically and durably replaces a file of the data directory.
+func (node *Node) writeDataFile(name string, getLine func(vfs.File) string) error {
+	path := node.DataPath(name)
+	file, err := node.FS.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(file, getLine(file))
+	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(node.FS.Rename(path+temporarySuffix, path), disk.SyncDirectory(node.FS, node.Config.DataDirectory))
+}
+
+// MarkCopy makes a stopped node treat its data directory as a copy. A block-level snapshot cannot be detected otherwise.
+func MarkCopy(fileSystem vfs.FS, settings *config.Node) error {
+	return changeStoppedNode(fileSystem, settings, func(node *Node) error {
+		return node.writeDataFile(copyCheckFileName, func(vfs.File) string { return markedCopyText })
+	})
+}
+
+// StampHistory declares that the data directory of a stopped node is part of the restore that began the cluster file's history.
+func StampHistory(fileSystem vfs.FS, settings *config.Node) error {
+	history := settings.Cluster.History
+	if history == "" {
+		return errors.New("the cluster file has no history: run `kivo node new-history`, and copy cluster.yaml to this host")
+	}
+	return changeStoppedNode(fileSystem, settings, func(node *Node) error {
+		// Stamping a copy from within the history must not exempt it from confirmation.
+		if stored, _, _ := node.readDataFile(historyFileName); stored == history {
+			return fmt.Errorf("already has history %q: each restore needs `kivo node new-history` and the updated cluster.yaml", history)
+		}
+		if err := node.writeDataFile(copyCheckFileName, formatInode); err != nil {
+			return err
+		}
+		return node.writeDataFile(historyFileName, func(vfs.File) string { return history })
+	})
+}
+
+// changeStoppedNode calls change while it holds the lock of the node's data directory, which must have been used.
+func changeStoppedNode(fileSystem vfs.FS, settings *config.Node, change func(*Node) error) error {
+	node := &Node{Options: Options{Config: settings, FS: fileSystem}}
+	if hasStores, err := node.hasStores(); !hasStores {
+		return fmt.Errorf("data directory %s: %w", settings.DataDirectory, cmp.Or(err, errors.New("has no data: restore it first")))
+	}
+	failures := []error{node.openDataDirectory()}
+	if failures[0] == nil {
+		if err := change(node); err != nil {
+			failures[0] = fmt.Errorf("data directory %s: %w", settings.DataDirectory, err)
+		}
+	}
+	for _, hook := range node.stopHooks {
+		failures = append(failures, hook())
+	}
+	return errors.Join(failures...)
+}
