@@ -78,13 +78,7 @@ func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, in
 	upload.isDelayed = client.isDelayedLocked(reference)
 	isStarted := client.startWorkerLocked(func() {
 		defer close(upload.done)
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		defer time.AfterFunc(quorumCheckInterval, func() { client.watchQuorum(ctx, reference.Group, cancel) }).Stop()
-		upload.err = client.storeChunk(ctx, token, reference, data)
-		if errors.Is(upload.err, ErrNoSpace) && client.waitForOtherGroup(ctx, reference.Group) {
-			upload.err = errGroupUnusable
-		}
+		upload.err = client.storeOrLeaveGroup(ctx, token, reference, data)
 	})
 	if !isStarted {
 		upload.err = errClosed
@@ -108,7 +102,7 @@ func (client *Client) UploadAs(
 	ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte,
 ) (*metapb.ChunkReference, error) {
 	reference := client.makeReference(session, counter, inode, data)
-	if err := client.storeChunk(ctx, nil, reference, data); err != nil {
+	if err := client.storeOrLeaveGroup(ctx, nil, reference, data); err != nil {
 		return nil, err
 	}
 	return reference.ToMessage(), nil
@@ -121,6 +115,18 @@ func (client *Client) makeReference(session volume.SessionID, counter uint64, in
 		Size:     len(data),
 		Checksum: chunk.ComputeChecksum(data),
 	}
+}
+
+// storeOrLeaveGroup returns errGroupUnusable if data should be uploaded again, to another group.
+func (client *Client) storeOrLeaveGroup(ctx context.Context, token *metapb.SessionToken, reference chunk.Reference, data []byte) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(quorumCheckInterval, func() { client.watchQuorum(ctx, reference.Group, cancel) }).Stop()
+	err := client.storeChunk(ctx, token, reference, data)
+	if errors.Is(err, ErrNoSpace) && client.waitForOtherGroup(ctx, reference.Group) {
+		return errGroupUnusable
+	}
+	return err
 }
 
 func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken, reference chunk.Reference, data []byte) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/chunk/chunkclient"
 	"github.com/kivane/kivo/internal/chunk/chunkstore"
 	"github.com/kivane/kivo/internal/storage/disk"
 )
@@ -71,4 +72,44 @@ func TestFailedThirdNodeBlocksNeitherUploadsNorRecovery(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Half of the groups are on the nodes with the shards. The writer chooses its groups before it learns that europe is cut off.
+func TestUnsafePairRefusesUploadsOnlyWhileASafeGroupIsUsable(t *testing.T) {
+	runClusterWithoutColocation(t, func(t *testing.T, cluster *testCluster, _ *diskFault) {
+		const safeGroupCount = 2
+		cluster.moveFirstGroups(safeGroupCount, east, cluster.nodes[3])
+		cluster.moveFirstGroups(safeGroupCount, west, cluster.nodes[4])
+		time.Sleep(linkDetectionTime)
+		cluster.waitUntilHealthy()
+		client := cluster.newClient(east)
+		client.uploadChunks(1, 5000)
+		cluster.partition("europe")
+		time.Sleep(3 * time.Second)
+
+		var uploads []*chunkclient.Upload
+		for seed := range uint64(64) {
+			uploads = append(uploads, client.startUpload(seed, 5000))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		refusedCount := 0
+		for _, upload := range uploads {
+			if err := upload.Wait(ctx); upload.Reference().PlacementGroup < safeGroupCount {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, chunkclient.ErrUnavailable)
+				cluster.nodes[east].requireDecision(upload.Reference(), false)
+				refusedCount++
+			}
+		}
+		require.Positive(t, refusedCount)
+		for _, reference := range client.uploadChunks(16, 5000) {
+			require.Less(t, reference.PlacementGroup, uint32(safeGroupCount))
+		}
+
+		cluster.nodes[4].kill()
+		time.Sleep(20 * time.Second)
+		client.uploadChunks(16, 5000)
+	})
 }

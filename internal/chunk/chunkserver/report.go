@@ -28,8 +28,8 @@ type reporter struct {
 	healthDigest atomic.Uint64
 }
 
-// getReportLocked describes this node for the writers' choice of groups.
-func (reporter *reporter) getReportLocked() *chunkpb.NodeReport {
+// getStoreReportLocked is getReportLocked without the groups that are unready only because they are unsafe.
+func (reporter *reporter) getStoreReportLocked() *chunkpb.NodeReport {
 	usage := reporter.store.GetUsage()
 	return &chunkpb.NodeReport{
 		Capacity:         uint64(usage.LiveBytes + usage.FreeBytes),
@@ -54,7 +54,7 @@ func (reporter *reporter) isAnyNodeShort() bool {
 			return true
 		}
 	}
-	return isShort(reporter.getReportLocked())
+	return isShort(reporter.getStoreReportLocked())
 }
 
 // runReports is apart from runPulls, which waits for repair just when the load changes.

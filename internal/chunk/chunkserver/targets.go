@@ -102,6 +102,9 @@ func (transfers *transferHandler) listTargets(reference chunk.Reference) (copyPl
 	if !group.placement.IsAssigned(self) {
 		return copyPlan{}, fmt.Errorf("%w: node %d is not assigned to group %d", chunk.ErrUnavailable, self, group.id)
 	}
+	if transfers.reporter.newUnsafeGroupFilterLocked()(transfers.config.ClusterMap.Get().PlacementGroups[group.id]) {
+		return copyPlan{}, fmt.Errorf("%w: the two working nodes of group %d share no shard, and a safe group exists", chunk.ErrUnavailable, group.id)
+	}
 	plan := copyPlan{placementVersion: group.placement.Version(), targets: make([]copyTarget, 0, volume.RegionCount)}
 	for _, node := range group.placement.Nodes {
 		var freeBytes uint64
