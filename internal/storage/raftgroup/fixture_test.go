@@ -74,6 +74,7 @@ func newFollowerFixture(t *testing.T) *nodeFixture {
 	log.reset(1, 1)
 	node.slots[0].startReplica(log, &raftgrouppb.ReplicaRecord{Replica: applied.Replica, Term: 1}, applied)
 	fixture.replica = node.slots[0].replica
+	fixture.replica.handle.appliedIndex.Store(applied.Index)
 	return fixture
 }
 

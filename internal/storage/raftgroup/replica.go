@@ -179,6 +179,10 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 		// This answers a message of an earlier term, to depose its sender. A leader would take it for an empty log.
 		return
 	}
+	if messageType == raftpb.MsgTimeoutNow && !replica.canCampaign() {
+		// Raft would campaign at once. The leader chose this replica by a report that may precede a restart.
+		return
+	}
 	if wire.Term >= replica.record.Term {
 		replica.election.observeMessage(messageType, wire.From)
 		if messageType == raftpb.MsgApp && replica.contradictsAppliedLog(wire) {

@@ -88,3 +88,18 @@ func TestSupersededSnapshotTransferIsNotReportedAsFailed(t *testing.T) {
 	fixture.receiveMessages(newMessage(raftpb.MsgHeartbeatResp, europe, 2))
 	require.Len(t, fixture.transfers, 2)
 }
+
+func TestLeadershipTransferStartsACampaignOnlyIfTheReplicaCanLead(t *testing.T) {
+	for name, test := range map[string]struct {
+		appliedIndex      uint64
+		isStopping        bool
+		expectedVoteCount int
+	}{"ready": {1, false, 2}, "without a state": {0, false, 0}, "stopping": {1, true, 0}} {
+		fixture := newFollowerFixture(t)
+		fixture.replica.handle.appliedIndex.Store(test.appliedIndex)
+		fixture.node.shared.isStopping = test.isStopping
+		fixture.receiveMessages(newMessage(raftpb.MsgTimeoutNow, west, 1))
+		fixture.finishWrites()
+		require.Equal(t, test.expectedVoteCount, fixture.countMessages(raftpb.MsgVote), name)
+	}
+}
