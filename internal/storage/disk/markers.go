@@ -1,13 +1,34 @@
 package disk
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // markerPrefix starts the names of the empty files with which Pebble selects its manifest and its format.
 const markerPrefix = "marker."
+
+// OpenDatabase is pebble.Open, but fails with os.ErrNotExist if the database has lost its manifest marker. Pebble would
+// create an empty database there and delete the tables. It writes the format marker last, so no crash leaves only that one.
+func OpenDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+	names, err := options.FS.List(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	hasMarker := func(kind string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, markerPrefix+kind+".") })
+	}
+	if hasMarker("format-version") && !hasMarker("manifest") {
+		return nil, fmt.Errorf("%smanifest.* in %s: %w", markerPrefix, directory, os.ErrNotExist)
+	}
+	return pebble.Open(directory, options)
+}
 
 // OrderMarkers returns fileSystem with a sync of the directory before each marker is created or removed.
 //

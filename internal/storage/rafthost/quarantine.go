@@ -31,7 +31,7 @@ const (
 
 // classifyOpenError joins corruption to an error of pebble.Open that means damaged files.
 func classifyOpenError(err, corruption error) error {
-	// A damaged manifest makes Pebble look for files that it has deleted, and a lost marker makes it take the database for a new one.
+	// A damaged manifest makes Pebble look for files that it has deleted, and a lost format marker gives ErrDBNotPristine.
 	// It has no error value for a table of the wrong size, or for another comparer or merger in its OPTIONS file.
 	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
 		errors.Is(err, kv.ErrBatchesMissing) || strings.Contains(err.Error(), "object size mismatch") || strings.Contains(err.Error(), "name from file") {

@@ -64,7 +64,10 @@ func TestCorruptStatesOfDifferentGroupsOnTwoNodesAreRebuilt(t *testing.T) {
 }
 
 func TestTruncatedTableOrMissingMarkerIsRebuilt(t *testing.T) {
-	for _, file := range [][2]string{{"state", ".sst"}, {"state", "marker.format-version"}, {"log", ".sst"}, {"log", "marker.format-version"}} {
+	for _, file := range [][2]string{
+		{"state", ".sst"}, {"state", "marker.format-version"}, {"state", "marker.manifest"},
+		{"log", ".sst"}, {"log", "marker.format-version"}, {"log", "marker.manifest"},
+	} {
 		t.Run(file[0]+file[1], func(t *testing.T) {
 			runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 				cluster.write(east, 0, 20, 1000)
@@ -91,6 +94,8 @@ func TestTruncatedTableOrMissingMarkerIsRebuilt(t *testing.T) {
 				}
 				require.Positive(t, damagedCount)
 				cluster.start(west)
+				_, err = disk.Stat("/data/metadata/quarantine/" + file[0])
+				require.NoError(t, err, "the damaged database is kept until it is rebuilt")
 				cluster.verifyReplicas()
 				require.Equal(t, file[0] == "log", cluster.getHost(west).GetStatus().DiskGeneration > 0)
 			})

@@ -77,14 +77,14 @@ func (store *storage) getPath(names ...string) string {
 
 func (store *storage) openDatabases() (err error) {
 	fileSystem := store.config.FileSystem
-	if store.log, err = pebble.Open(store.getPath(logDirectoryName), store.newLogOptions()); err != nil {
+	if store.log, err = disk.OpenDatabase(store.getPath(logDirectoryName), store.newLogOptions()); err != nil {
 		return fmt.Errorf("open %s: %w", store.getPath(logDirectoryName), classifyOpenError(err, errCorruption))
 	}
 	if store.logBatches, err = kv.LoadBatchChain(store.log, raftgroup.BatchTag); err != nil {
 		return errors.Join(fmt.Errorf("read %s: %w", store.getPath(logDirectoryName), classifyOpenError(err, errCorruption)), store.log.Close())
 	}
 	store.stateOptions = store.newStateOptions()
-	if store.state, err = pebble.Open(store.getPath(stateDirectoryName), store.stateOptions); err != nil {
+	if store.state, err = disk.OpenDatabase(store.getPath(stateDirectoryName), store.stateOptions); err != nil {
 		return errors.Join(fmt.Errorf("open %s: %w", store.getPath(stateDirectoryName), classifyOpenError(err, errStateCorruption)), store.log.Close())
 	}
 	staging := store.getPath(stagingDirectoryName)
