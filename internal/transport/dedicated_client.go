@@ -74,7 +74,8 @@ func (pool *Pool) dialDedicated(ctx context.Context, key connectionKey) (*frameC
 	defer context.AfterFunc(pool.ctx, cancelDial)()
 	tcpCtx, cancelTCP := context.WithTimeout(dialCtx, handshakeTimeout)
 	defer cancelTCP()
-	socket, err := pool.dialNode(tcpCtx, key.node)
+	dialer := pool.newNodeDialer(key.node, dedicatedProtocol)
+	socket, err := dialer.dialNode(tcpCtx, "")
 	if err != nil {
 		return nil, pool.describeDialError(ctx, err)
 	}
@@ -83,7 +84,7 @@ func (pool *Pool) dialDedicated(ctx context.Context, key connectionKey) (*frameC
 	}
 	tlsCtx, cancelTLS := context.WithTimeout(dialCtx, handshakeTimeout)
 	defer cancelTLS()
-	secured, _, err := rotatingTLS{pool.endpoint.Credentials, key.node, dedicatedProtocol}.ClientHandshake(tlsCtx, "", socket)
+	secured, _, err := dialer.ClientHandshake(tlsCtx, "", socket)
 	if err != nil {
 		socket.Close()
 		return nil, pool.describeDialError(ctx, err)

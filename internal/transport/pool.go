@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"fmt"
-	"net"
 	"sync"
 	"time"
 
@@ -44,6 +43,8 @@ type Pool struct {
 	endpoint Endpoint
 	getMap   MapSource
 	headers  callHeaders
+	// preferredAddresses maps the volume.NodeID of a node with two addresses to the one that nodeDialer tries first.
+	preferredAddresses sync.Map
 	// ctx ends at Close. goroutines are those of the dedicated streams.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -110,9 +111,10 @@ func (pool *Pool) addConnection(key connectionKey) (*pooledConnection, error) {
 	if connection := pool.connections[key]; connection != nil {
 		return connection, nil
 	}
+	dialer := pool.newNodeDialer(key.node, "h2")
 	connection, err := grpc.NewClient(fmt.Sprintf("passthrough:///node-%d", key.node),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return pool.dialNode(ctx, key.node) }),
-		grpc.WithTransportCredentials(rotatingTLS{pool.endpoint.Credentials, key.node, "h2"}),
+		grpc.WithContextDialer(dialer.dialNode),
+		grpc.WithTransportCredentials(dialer),
 		grpc.WithPerRPCCredentials(pool.headers),
 		grpc.WithDefaultCallOptions(grpc.CallContentSubtype(codecName), grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
