@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunktest"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -35,13 +36,16 @@ func TestVerifyChunksCountsOnlyCopiesThatMatchTheirChecksums(t *testing.T) {
 }
 
 func TestVerifyChunksFinishesOnASlowDisk(t *testing.T) {
+	// These chunks fit into one call, and reading them takes 1.25 times its timeout.
+	const chunkCount = 1000
+	const readDuration = chunk.TransferTimeout * 5 / 4 * verificationConcurrency / chunkCount
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 3)
 		cluster.nodes[west].wrapFS = func(disk vfs.FS) vfs.FS {
 			return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
-					time.Sleep(500 * time.Millisecond)
+					time.Sleep(readDuration)
 				}
 				return nil
 			}))
@@ -49,8 +53,10 @@ func TestVerifyChunksFinishesOnASlowDisk(t *testing.T) {
 		cluster.startAll()
 		references := cluster.newClient(east).uploadChunks(1, 5000)
 		cluster.waitUntilHealthy()
-		copies, err := cluster.nodes[east].VerifyChunks(t.Context(), slices.Repeat(references, 300))
+		start := time.Now()
+		copies, err := cluster.nodes[east].VerifyChunks(t.Context(), slices.Repeat(references, chunkCount))
 		require.NoError(t, err)
-		require.Equal(t, slices.Repeat([]volume.RegionSet{volume.AllRegions}, 300), copies)
+		require.Greater(t, time.Since(start), chunk.TransferTimeout, "the reads must outlast one call")
+		require.Equal(t, slices.Repeat([]volume.RegionSet{volume.AllRegions}, chunkCount), copies)
 	})
 }
