@@ -34,7 +34,7 @@ func (service *Service) WatchForRemoval(ctx context.Context) error {
 		}
 		peer := clusterMap.Nodes[round%len(clusterMap.Nodes)]
 		if id := volume.NodeID(peer.Id); id != service.config.Node && !clustermap.IsRemoved(peer) && !service.hasCurrentReplica() {
-			// The peer may have a history that a restore discards, so its map is never adopted. After a failure, the next round asks another.
+			// The peer may have a history that `kivo node trust-disk` has discarded, so its map is never adopted. After a failure, the next round asks another.
 			if peerMap := service.readPeerMap(ctx, id); peerMap != nil {
 				if err := service.checkRemoval(peerMap); err != nil {
 					return fmt.Errorf("according to node %q, %w", peer.Name, err)

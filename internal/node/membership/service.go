@@ -81,8 +81,10 @@ func (service *Service) GetNodeReport(ctx context.Context, request *membershippb
 	return service.config.GetReport(), nil
 }
 
-// fetchReport returns nil if node is down. A reachable node that does not answer is up, with an incomplete report.
-func (service *Service) fetchReport(ctx context.Context, node volume.NodeID) *membershippb.NodeReport {
+// fetchReport returns nil if member is down. A reachable node that does not answer in time is up, with an incomplete report,
+// unless it is draining: its drain would never end, so it proceeds as for a node that is down.
+func (service *Service) fetchReport(ctx context.Context, member *clusterpb.Node) *membershippb.NodeReport {
+	node := volume.NodeID(member.Id)
 	if node == service.config.Node {
 		return service.config.GetReport()
 	}
@@ -93,7 +95,7 @@ func (service *Service) fetchReport(ctx context.Context, node volume.NodeID) *me
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	report, err := membershippb.NewMembershipPeerClient(service.config.Connect(nextHop)).GetNodeReport(ctx, &membershippb.NodeReportRequest{Node: uint32(node)})
-	if err != nil {
+	if err != nil && member.State != draining {
 		return &membershippb.NodeReport{}
 	}
 	return report
@@ -111,7 +113,7 @@ func (service *Service) fetchReports(ctx context.Context, clusterMap *clusterpb.
 			continue
 		}
 		requests.Go(func() {
-			if report := service.fetchReport(ctx, volume.NodeID(node.Id)); report != nil && !report.HasDiskFailed {
+			if report := service.fetchReport(ctx, node); report != nil && !report.HasDiskFailed {
 				mu.Lock()
 				defer mu.Unlock()
 				reports[node.Id] = report
