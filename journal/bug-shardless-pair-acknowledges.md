@@ -10,5 +10,19 @@
   `two_out_nodes_hide_missing_chunks` relied on the bug for its trigger. It now fills the other nodes first, and fails to run if no chunk is missing.
 - **Cost** (reasoned). Uploads to such groups wait for the farthest region, or up to 4 s for a degraded node. During an outage, nodes without a shard take data last.
 - **Remains.** Faults on all three nodes of a group can lose data although no shard has lost its quorum.
-  `shardless_nodes_lose_chunks_in_outage` lost 1 of 200 files in one run, so it is listed as an expected failure. The inferred cause is an upload that chose its group
-  before the third node counted as down. No fix was attempted.
+  The claim that data survives the loss of one node per shard is therefore withdrawn.
+
+## The writer's view was too old
+
+`shardless_nodes_lose_chunks_in_outage` lost 1 of 200 files in one run. An idle writer's view of the nodes is up to 10 s old, so it chose such a group
+after the third node had failed. `TestUnsafePairRefusesUploadsOnlyWhileASafeGroupIsUsable` reproduces that every time. The nodes now refuse the upload.
+
+| How to make the writer leave the group | Verdict (from the code of version 3 clients) |
+|---|---|
+| `ErrRefused` or `ErrNoSpace` | `close` fails |
+| `ErrUnavailable` alone | It retries the same group for 10 minutes |
+| `ErrUnavailable`, and the group is reported as unready | Chosen. The group then has no quorum in its view, and it leaves after 3 s |
+| Refuse when the two copies are already stored | Recovery finds both and confirms the write, so nothing is gained |
+
+A node refuses only while the reports show a safe group with space, so some group always accepts. A third node's own unreadiness is
+no reason to refuse, because two nodes would then keep each other refusing after the outage.
