@@ -26,3 +26,6 @@ after the third node had failed. `TestUnsafePairRefusesUploadsOnlyWhileASafeGrou
 
 A node refuses only while the reports show a safe group with space, so some group always accepts. A third node's own unreadiness is
 no reason to refuse, because two nodes would then keep each other refusing after the outage.
+
+The first version gave a false `ENOSPC` in `two_out_nodes_hide_missing_chunks`: when the last safe group filled, the writer's view still showed the others as unready.
+A full node now answers with the error that makes writers wait for space, while an unsafe pair has some.

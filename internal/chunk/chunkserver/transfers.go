@@ -38,7 +38,7 @@ func (transfers *transferHandler) serveStream(
 		GetHealthDigest: transfers.reporter.healthDigest.Load,
 		Handle: func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) {
 			if err := start(ctx, incoming, data); err != nil {
-				incoming.Answer(transfers.garbage.qualifyNoSpace(err))
+				incoming.Answer(transfers.qualifyNoSpace(err))
 			}
 		},
 	})

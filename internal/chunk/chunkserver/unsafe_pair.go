@@ -1,6 +1,8 @@
 package chunkserver
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -22,9 +24,51 @@ func (reporter *reporter) newUnsafeGroupFilterLocked() func(*clusterpb.Placement
 	hasSafeGroup := sync.OnceValue(func() bool { return reporter.hasSafeGroupLocked(clusterMap) })
 	return func(group *clusterpb.Placement) bool {
 		// Readiness is no criterion here, or two nodes would keep each other's refusals alive.
-		nodes := reporter.listWorkingNodesLocked(group)
-		return len(nodes) == acknowledgementCount && !reporter.isSafelyStored(nodes) && hasSafeGroup()
+		return reporter.isUnsafePair(reporter.listWorkingNodesLocked(group)) && hasSafeGroup()
 	}
+}
+
+func (server *Server) isUnsafePair(nodes []volume.NodeID) bool {
+	return len(nodes) == acknowledgementCount && !server.isSafelyStored(nodes)
+}
+
+// qualifyNoSpace also makes a writer wait while an unsafe pair has space. When the safe groups have just
+// become full, its view still shows that pair as unready, and it would conclude that the volume is full.
+func (transfers *transferHandler) qualifyNoSpace(err error) error {
+	if !errors.Is(err, chunk.ErrNoSpace) {
+		return err
+	}
+	if transfers.reporter.hasUnsafePairWithSpace() {
+		return fmt.Errorf("%w, or another group has accepted the data: %w", chunk.ErrAwaitingCollection, err)
+	}
+	return transfers.garbage.qualifyNoSpace(err)
+}
+
+func (reporter *reporter) hasUnsafePairWithSpace() bool {
+	reporter.view.mu.Lock()
+	defer reporter.view.mu.Unlock()
+	getReport := reporter.newReportLookupLocked()
+	return slices.ContainsFunc(reporter.config.ClusterMap.Get().PlacementGroups, func(group *clusterpb.Placement) bool {
+		nodes := reporter.listWorkingNodesLocked(group)
+		return reporter.isUnsafePair(nodes) && getReport.haveSpace(nodes)
+	})
+}
+
+// reportLookup returns the last report of a working node, or nil. It is valid while view.mu is held.
+type reportLookup func(volume.NodeID) *chunkpb.NodeReport
+
+func (reporter *reporter) newReportLookupLocked() reportLookup {
+	ownReport := reporter.getStoreReportLocked()
+	return func(node volume.NodeID) *chunkpb.NodeReport {
+		if node == reporter.config.Node {
+			return ownReport
+		}
+		return reporter.view.peers.byID[node].report
+	}
+}
+
+func (getReport reportLookup) haveSpace(nodes []volume.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(node volume.NodeID) bool { return getReport(node).GetWeight() == 0 })
 }
 
 func (reporter *reporter) listWorkingNodesLocked(group *clusterpb.Placement) []volume.NodeID {
@@ -42,16 +86,10 @@ func (reporter *reporter) listWorkingNodesLocked(group *clusterpb.Placement) []v
 // hasSafeGroupLocked reports whether a writer can use a group in which isSafelyStored will hold: no working node is full,
 // and those that are ready and linked with each other suffice.
 func (reporter *reporter) hasSafeGroupLocked(clusterMap *clusterpb.ClusterMap) bool {
-	ownReport := reporter.getStoreReportLocked()
-	getReport := func(node volume.NodeID) *chunkpb.NodeReport {
-		if node == reporter.config.Node {
-			return ownReport
-		}
-		return reporter.view.peers.byID[node].report
-	}
+	getReport := reporter.newReportLookupLocked()
 	for index, group := range clusterMap.PlacementGroups {
 		nodes := reporter.listWorkingNodesLocked(group)
-		if slices.ContainsFunc(nodes, func(node volume.NodeID) bool { return getReport(node).GetWeight() == 0 }) {
+		if !getReport.haveSpace(nodes) {
 			continue
 		}
 		version := chunk.ParsePlacement(group).Version()

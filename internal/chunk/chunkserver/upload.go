@@ -193,7 +193,7 @@ func (quorum *quorum) recordEvent(update func()) {
 	quorum.mu.Unlock()
 	if isDecided {
 		quorum.transfers.uploadBudget.release(quorum.incoming.Reference.Size)
-		quorum.incoming.Answer(quorum.transfers.garbage.qualifyNoSpace(outcome))
+		quorum.incoming.Answer(quorum.transfers.qualifyNoSpace(outcome))
 	}
 }
 
