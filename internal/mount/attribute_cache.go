@@ -13,6 +13,8 @@ import (
 // attributeCache grants and revokes the kernel's timeouts of attributes, and keeps its permissions current.
 type attributeCache struct {
 	*cacheCore
+	// barriers holds those that are not released, by parent.
+	barriers map[client.Inode][]*walkBarrier
 }
 
 // grantAttributes returns the timeout of the attributes of inode. lookupCount is 1 if the reply is an entry.
@@ -43,8 +45,9 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	} else {
 		node.size.noteSize(attributes.Size)
 	}
-	// A stat must reach commitForStat while the file has buffered data.
-	if isUnchanged && !state.isPending && !isForced && !isRemoving && !attributes.HasBufferedData && isLeasedAs(inode, attributes) {
+	// A stat must reach commitForStat while the file has buffered data, and a path walk must reach waitForBarriers.
+	needsRequests := attributes.HasBufferedData || cache.barriers[inode] != nil
+	if isUnchanged && !state.isPending && !isForced && !isRemoving && !needsRequests && isLeasedAs(inode, attributes) {
 		timeout = cache.grantTimeoutLocked(reply, getInodeKey(inode), attributes.ValidUntil, now)
 	}
 	if timeout > 0 {

@@ -53,6 +53,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 		}
 	}
 	inode := handler.cache.getIdentity(input.NodeId)
+	handler.waitForBarriers(inode, input.Pid)
 	if size, isLowering := handler.cache.sizes.getReloadSize(inode, input.Pid); isLowering {
 		return getStatus(handler.answerLowering(inode, size, out))
 	}

@@ -66,7 +66,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 	return &kernelCache{
 		cacheCore:  core,
 		names:      &nameCache{core, newEntryTable()},
-		attributes: &attributeCache{core},
+		attributes: &attributeCache{core, make(map[client.Inode][]*walkBarrier)},
 		pages:      &pageCache{core, make(map[client.Inode]struct{}), make(map[client.Inode]struct{})},
 		sizes:      &sizeCache{core},
 		mappings:   &mappingCache{core, make(map[client.Inode]*mappingLease), pinTable{reads: make(map[*directRead]struct{}), checkTimes: make(map[uint32]time.Time)}},

@@ -106,6 +106,7 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	}
 	var background sync.WaitGroup
 	background.Go(func() { server.runMaintenance(ctx) })
+	background.Go(func() { fileSystem.directoryWatcher.runScans(ctx, link) })
 	if err = link.ReportReady(); err == nil {
 		fileSystem.logger.Info("mount is ready", "subdirectory", options.Subdirectory, "is_restart", fileSystem.isRestart)
 		<-ctx.Done()

@@ -59,6 +59,10 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		return directory, nil
 	}
 	tree.CancelMove(directory)
+	if isSupervisorThread(threadID) {
+		// The supervisor can try again. An eviction or an alias would cost the directory's users their paths.
+		return 0, syscall.EAGAIN
+	}
 	if handler.placeDirectory(directory, name) {
 		return directory, nil
 	}

@@ -17,18 +17,19 @@ import (
 
 // fileSystem is the state that all requests share.
 type fileSystem struct {
-	options      Options
-	logger       *slog.Logger
-	metrics      *metrics
-	table        *supervisor.HandleTable
-	cache        *kernelCache
-	names        *dentry.History
-	aliases      *dentry.AliasTable
-	tree         *dentry.Tree
-	files        *fileTable
-	directories  *directoryTable
-	retentions   *retentionTable
-	threadGroups *lru.Cache[fuse.Caller, threadGroups]
+	options          Options
+	logger           *slog.Logger
+	metrics          *metrics
+	table            *supervisor.HandleTable
+	cache            *kernelCache
+	names            *dentry.History
+	aliases          *dentry.AliasTable
+	tree             *dentry.Tree
+	files            *fileTable
+	directories      *directoryTable
+	retentions       *retentionTable
+	threadGroups     *lru.Cache[fuse.Caller, threadGroups]
+	directoryWatcher *directoryWatcher
 	// pruneNode is [supervisor.Link.PruneNode].
 	pruneNode func(nodeID uint64) error
 	// isEvicting is set while the entries of unlinked inodes are being dropped.
@@ -73,7 +74,7 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		attached:     make(chan struct{}),
 	}
 	created.hiddenCallerLog, created.ambiguousChangeLog = newRefusalLog(created.logger), newRefusalLog(created.logger)
-	cache.getPath = created.getPath
+	cache.getPath, created.directoryWatcher = created.getPath, newDirectoryWatcher(created)
 	return created
 }
 

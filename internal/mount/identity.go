@@ -9,6 +9,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/dentry"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
 // chooseIdentity returns the node for the reply to a thread's lookup. It is the
@@ -35,6 +36,7 @@ func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, th
 
 // recordName notes that the reply out resolves name to identity. found is nil if the request has created name.
 func (handler *handler) recordName(name client.Name, identity client.Inode, found *client.Entry, out *fuse.EntryOut) {
+	handler.directoryWatcher.recordResolution(name, identity)
 	if dentry.IsAlias(identity) {
 		handler.names.DetachName(name)
 		return
@@ -42,13 +44,17 @@ func (handler *handler) recordName(name client.Name, identity client.Inode, foun
 	handler.aliases.UnlistName(name)
 	if found == nil {
 		handler.names.AddCreatedName(name, identity)
-	} else {
-		handler.names.AddName(name, found, out.EntryTimeout())
+		return
+	}
+	handler.names.AddName(name, found, out.EntryTimeout())
+	if found.IsDirectory() && out.EntryTimeout() == 0 && handler.reply.opcode == fusedev.OpcodeLookup {
+		handler.directoryWatcher.recordUnleasedLookup(identity)
 	}
 }
 
 // recordAbsence notes that a reply resolves name to no node.
 func (handler *handler) recordAbsence(name client.Name) {
+	handler.directoryWatcher.recordResolution(name, 0)
 	handler.names.DetachName(name)
 	handler.aliases.UnlistName(name)
 }

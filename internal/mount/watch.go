@@ -22,9 +22,16 @@ const maxWatchTime = time.Second
 // Invalidate implements [client.CacheObserver].
 func (observer observer) Invalidate(invalidation client.Invalidation) {
 	deadline := time.Now().Add(maxWatchTime)
+	invalidation.Listings = slices.Concat(invalidation.Listings, observer.directoryWatcher.handleRecall(&invalidation))
 	observer.kernelCache.Invalidate(invalidation)
 	inodes := slices.DeleteFunc(slices.Clone(invalidation.Inodes), func(inode client.Inode) bool { return !observer.pages.isWatchStarted(inode) })
 	observer.watchFiles(inodes, deadline)
+}
+
+// ExpireLeases implements [client.CacheObserver].
+func (observer observer) ExpireLeases(isAffected func(client.Inode) bool) {
+	observer.kernelCache.ExpireLeases(isAffected)
+	observer.directoryWatcher.handleExpiry(isAffected)
 }
 
 // watchInheritedFiles precedes the first reply of a daemon, after which sendfile and mappings must not end at an older size.

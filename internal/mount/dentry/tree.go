@@ -45,6 +45,8 @@ type Tree struct {
 type Position struct {
 	Name        client.Name
 	lookupCount uint64
+	// replyTime is that of the last reply that referenced the node.
+	replyTime time.Time
 	// isUncertain is set if a rename by this mount may have moved the node to any parent.
 	isUncertain bool
 	// isMoving is set while the result of the kernel's move of the node to name is unknown.
@@ -53,6 +55,10 @@ type Position struct {
 	moverID uint32
 	// Forgotten is closed when the position is removed.
 	Forgotten chan struct{}
+}
+
+func (known *Position) countReply() {
+	known.lookupCount, known.replyTime = known.lookupCount+1, time.Now()
 }
 
 func NewTree(shared *supervisor.HandleTable, timeouts MoveTimeouts) *Tree {
@@ -114,7 +120,7 @@ func (tree *Tree) ClaimPosition(directory client.Inode, name client.Name) (curre
 		return *known, false
 	}
 	tree.setNameLocked(directory, known, name)
-	known.lookupCount++
+	known.countReply()
 	return *known, true
 }
 
@@ -172,6 +178,29 @@ func (tree *Tree) GetName(directory client.Inode) client.Name {
 		return known.Name
 	}
 	return client.Name{}
+}
+
+// GroupByParent returns the directories that have one of names as their position, or are among inodes. The key is 0 if the parent is unknown.
+// isSelected gets the time of the last reply that referenced a directory, and must not call the tree.
+func (tree *Tree) GroupByParent(names []client.Name, inodes []client.Inode, isSelected func(client.Inode, time.Time) bool,
+) (byParent map[client.Inode][]client.Inode) {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
+	addDirectories := func(directories []client.Inode) {
+		for _, directory := range directories {
+			if known, isKnown := tree.positions.Peek(directory); isKnown && isSelected(directory, known.replyTime) {
+				if byParent == nil {
+					byParent = make(map[client.Inode][]client.Inode)
+				}
+				byParent[known.Name.Directory] = append(byParent[known.Name.Directory], directory)
+			}
+		}
+	}
+	addDirectories(inodes)
+	for _, name := range names {
+		addDirectories(tree.byName[name])
+	}
+	return byParent
 }
 
 // GetPath returns the kernel's path from root to directory, or "" if that is uncertain.

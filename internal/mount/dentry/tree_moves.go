@@ -98,7 +98,7 @@ func (tree *Tree) tryBeginMove(request MoveRequest, now time.Time) (isBegun, may
 	}
 	tree.setNameLocked(directory, known, name)
 	known.isMoving, known.isUncertain, known.moverID = true, true, request.ThreadID
-	known.lookupCount++
+	known.countReply()
 	tree.attempts[request.ThreadID] = moveAttempt{directory, now}
 	return true, false
 }
@@ -108,7 +108,7 @@ func (tree *Tree) CountRevalidation(directory client.Inode) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if known, isKnown := tree.positions.Get(directory); isKnown {
-		known.lookupCount++
+		known.countReply()
 	}
 }
 

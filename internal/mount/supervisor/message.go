@@ -45,6 +45,8 @@ const (
 	kindProbeSharedLock
 	// The daemon asks whether the parent of a directory is ParentID.
 	kindCheckParent
+	// The daemon asks for a lookup of the path in text.
+	kindWalkPath
 	// The daemon passes a socket for the write-backs of an inode.
 	kindServeWriteBacks
 	// The supervisor has completed the notification with the same ID.

@@ -33,6 +33,7 @@ type daemonProcess struct {
 	probeSlots      chan struct{}
 	writeBackSlots  chan struct{}
 	parentSlots     chan struct{}
+	walkSlots       chan struct{}
 	// ready and exited each deliver one value.
 	ready  chan struct{}
 	exited chan error
@@ -78,6 +79,7 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 		probeSlots:      make(chan struct{}, maxBlockedNotifications),
 		writeBackSlots:  make(chan struct{}, maxBlockedNotifications),
 		parentSlots:     make(chan struct{}, maxBlockedNotifications),
+		walkSlots:       make(chan struct{}, maxBlockedNotifications),
 		ready:           make(chan struct{}, 1),
 		exited:          make(chan error, 1),
 	}
@@ -125,6 +127,8 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runNotification(request.ID, daemon.parentSlots, func() error {
 				return daemon.supervisor.mount.checkParent(request.NodeID, request.ParentID)
 			})
+		case kindWalkPath:
+			go daemon.walkPath(request)
 		case kindServeWriteBacks:
 			for _, socket := range request.descriptors {
 				go daemon.serveWriteBacks(request.getTarget(), socket)

@@ -1,0 +1,64 @@
+package mount
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
+)
+
+// maxWalkBarrierTime bounds the checks of a [walkBarrier], which can wait for a stopped shard, and each wait for them.
+const maxWalkBarrierTime = time.Second
+
+// walkBarrier delays the path walks through one directory until the kernel has moved its renamed subdirectories.
+//
+// A walk that reaches an outdated entry makes d_invalidate detach the mounts below it, and no reply to its LOOKUP can prevent that.
+// But may_lookup first checks the permissions of the parent, before it has taken the entry or any lock.
+// So the parent's attributes get no timeout during a barrier, and its GETATTR waits.
+type walkBarrier struct {
+	parent client.Inode
+	// subdirectories may have been renamed. The watcher's mutex guards them until a scan takes the barrier.
+	subdirectories []client.Inode
+	released       chan struct{}
+}
+
+// addBarrier returns a barrier that takes effect once the attributes of parent are revoked.
+func (cache *attributeCache) addBarrier(parent client.Inode) *walkBarrier {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	barrier := &walkBarrier{parent: parent, released: make(chan struct{})}
+	cache.barriers[parent] = append(cache.barriers[parent], barrier)
+	return barrier
+}
+
+func (cache *attributeCache) releaseBarrier(barrier *walkBarrier) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if others := slices.DeleteFunc(cache.barriers[barrier.parent], func(other *walkBarrier) bool { return other == barrier }); len(others) > 0 {
+		cache.barriers[barrier.parent] = others
+	} else {
+		delete(cache.barriers, barrier.parent)
+	}
+	close(barrier.released)
+}
+
+func (cache *attributeCache) listBarriers(parent client.Inode) []*walkBarrier {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return slices.Clone(cache.barriers[parent])
+}
+
+// waitForBarriers starts a GETATTR of identity. A later barrier does not extend the wait: its rename is concurrent with the call.
+func (handler *handler) waitForBarriers(identity client.Inode, threadID uint32) {
+	barriers := handler.cache.attributes.listBarriers(identity)
+	if len(barriers) == 0 || isSupervisorThread(threadID) {
+		return
+	}
+	handler.directoryWatcher.recordWaiter(identity)
+	deadline := time.Now().Add(maxWalkBarrierTime)
+	for _, barrier := range barriers {
+		wait.UntilClosed(barrier.released, time.Until(deadline))
+	}
+	handler.reply.fetchTime = time.Now()
+}
