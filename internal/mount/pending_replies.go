@@ -101,7 +101,7 @@ func (cache *cacheCore) waitForPendingReply(threadID uint32, last *pendingReply)
 // waitWhileRunnable returns when a thread that was in the state first has slept, exited or used enough CPU time, or isPending reports false.
 func (cache *cacheCore) waitWhileRunnable(threadID uint32, first threadinfo.SchedulingState, isPending func() bool) {
 	backoff := wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}
-	for state := first; state.IsRunnable && state.CpuTicks-first.CpuTicks < replyTickCount && isPending(); {
+	for state := first; state.IsRunnable && state.CPUTicks-first.CPUTicks < replyTickCount && isPending(); {
 		time.Sleep(backoff.Next())
 		state = cache.readScheduling(threadID)
 	}

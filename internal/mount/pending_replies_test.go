@@ -18,7 +18,7 @@ const starvationTime = 5 * replySlack
 func (fixture *cacheFixture) starveThreads() (scheduleTime time.Time) {
 	scheduleTime = time.Now().Add(starvationTime)
 	fixture.readScheduling = func(uint32) threadinfo.SchedulingState {
-		return threadinfo.SchedulingState{IsRunnable: true, CpuTicks: uint64(max(0, time.Since(scheduleTime)) / (10 * time.Millisecond))}
+		return threadinfo.SchedulingState{IsRunnable: true, CPUTicks: uint64(max(0, time.Since(scheduleTime)) / (10 * time.Millisecond))}
 	}
 	return scheduleTime
 }
@@ -59,5 +59,5 @@ func TestSchedulingStateIsThatOfTheThread(t *testing.T) {
 	}
 	state := threadinfo.ReadSchedulingState(uint32(unix.Gettid()))
 	require.True(t, state.IsRunnable)
-	require.InDelta(t, (usage.Utime.Nano()+usage.Stime.Nano())/int64(10*time.Millisecond), state.CpuTicks, replyTickCount)
+	require.InDelta(t, (usage.Utime.Nano()+usage.Stime.Nano())/int64(10*time.Millisecond), state.CPUTicks, replyTickCount)
 }

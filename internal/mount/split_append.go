@@ -105,7 +105,7 @@ func (split *splitAppend) waitForOutcome() bool {
 		if call, isRunning := threadinfo.PeekSystemCall(split.threadID); !isRunning {
 			return call != split.parts.call
 		}
-		if threadinfo.ReadSchedulingState(split.threadID).CpuTicks >= split.holdTicks+replyTickCount {
+		if threadinfo.ReadSchedulingState(split.threadID).CPUTicks >= split.holdTicks+replyTickCount {
 			break
 		}
 	}
@@ -186,7 +186,7 @@ func (handler *handler) holdParts(file *openFile, handle *client.Handle, parts w
 	handler.admitExtension(file, parts.getBytes(), !parts.isDirect)
 	handler.splitAppends.add(&splitAppend{
 		file: file, handle: handle, parts: parts, threadID: threadID, callSize: callSize,
-		holdTime: time.Now(), holdTicks: threadinfo.ReadSchedulingState(threadID).CpuTicks, resolved: make(chan struct{}),
+		holdTime: time.Now(), holdTicks: threadinfo.ReadSchedulingState(threadID).CPUTicks, resolved: make(chan struct{}),
 	})
 }
 

@@ -28,7 +28,7 @@ type truncation struct {
 // beginTruncation records a truncation until reply has been written. The kernel sends one per inode at a time.
 func (cache *sizeCache) beginTruncation(reply *reply, inode client.Inode, threadID uint32) {
 	reply.truncation = &truncation{threadID: threadID, answered: make(chan struct{})}
-	reply.truncation.startTicks = cache.readScheduling(threadID).CpuTicks
+	reply.truncation.startTicks = cache.readScheduling(threadID).CPUTicks
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.nodes.useNode(inode, time.Now()).truncation = reply.truncation
@@ -86,7 +86,7 @@ func (cache *sizeCache) waitForTruncation(ctx context.Context, inode client.Inod
 func (cache *sizeCache) waitForTruncatingThread(ctx context.Context, latest *truncation) (hasSlept bool, err error) {
 	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}); ctx.Err() == nil; {
 		if state := cache.readScheduling(latest.threadID); state.IsRunnable {
-			if state.CpuTicks-latest.startTicks >= replyTickCount {
+			if state.CPUTicks-latest.startTicks >= replyTickCount {
 				return hasSlept, nil
 			}
 		} else if call, isRunning := threadinfo.PeekSystemCall(latest.threadID); !isRunning {

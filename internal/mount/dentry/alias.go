@@ -15,8 +15,10 @@ import (
 // The kernel gets no timeouts for an alias or the names in it, so no invalidation has to reach it.
 const aliasBit client.Inode = 1 << 63
 
+// IsAlias reports whether identity is an additional node ID instead of an inode number.
 func IsAlias(identity client.Inode) bool { return identity&aliasBit != 0 }
 
+// Alias describes an additional node of an inode.
 type Alias struct {
 	Inode       client.Inode
 	lookupCount uint64

@@ -26,13 +26,13 @@ func newHistoryTable(t *testing.T) *supervisor.HandleTable {
 	return table
 }
 
-func newLinkedEntry(linkCount uint32, changeTime int64) *client.Entry {
-	return &client.Entry{Attributes: client.Attributes{Inode: testInode, LinkCount: linkCount, ChangeTime: time.Unix(0, changeTime)}}
+func newTestEntry() *client.Entry {
+	return &client.Entry{Attributes: client.Attributes{Inode: testInode, LinkCount: 1, ChangeTime: time.Unix(0, 1)}}
 }
 
 func TestNameHistory(t *testing.T) {
 	isInKernel := func(client.Inode) bool { return true }
-	entry := newLinkedEntry(1, 1)
+	entry := newTestEntry()
 	history := NewHistory(newHistoryTable(t), testGracePeriod, isInKernel)
 	target := client.Name{Directory: testName.Directory, Name: "target"}
 	assertSources := func(expected []client.Name, expectsUnknown bool) {
@@ -90,7 +90,7 @@ func hasConflict(history *History, target client.Name, entry *client.Entry) bool
 }
 
 func TestSettledNameLastsAsLongAsItsNode(t *testing.T) {
-	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newLinkedEntry(1, 1)
+	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
 	other := client.Name{Directory: testName.Directory, Name: "other"}
 	history.AddName(testName, entry, 0)
 	require.False(t, history.HasEvictedNames())
@@ -114,7 +114,7 @@ func TestSettledNameLastsAsLongAsItsNode(t *testing.T) {
 }
 
 func TestLookupSettlesNothingAfterALaterSource(t *testing.T) {
-	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newLinkedEntry(1, 1)
+	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
 	target, startTime := client.Name{Directory: testName.Directory, Name: "target"}, time.Now()
 	history.AddName(testName, entry, 0)
 	history.SettleName(target, testInode, startTime)
@@ -122,7 +122,7 @@ func TestLookupSettlesNothingAfterALaterSource(t *testing.T) {
 }
 
 func TestMutationInTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
-	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newLinkedEntry(1, 1)
+	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
 	target := client.Name{Directory: testName.Directory + 100, Name: "target"}
 	history.NoteMutation(testName.Directory)
 	history.AddName(testName, entry, 0)

@@ -42,6 +42,7 @@ type Tree struct {
 	failureTime time.Time
 }
 
+// Position is where the kernel has a directory.
 type Position struct {
 	Name        client.Name
 	lookupCount uint64
@@ -61,6 +62,7 @@ func (known *Position) countReply() {
 	known.lookupCount, known.replyTime = known.lookupCount+1, time.Now()
 }
 
+// NewTree returns a tree without positions. shared has the parents that previous daemons knew.
 func NewTree(shared *supervisor.HandleTable, timeouts MoveTimeouts) *Tree {
 	tree := &Tree{
 		shared:         shared,

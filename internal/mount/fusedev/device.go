@@ -24,6 +24,7 @@ type Device struct {
 	poller     requestPoller
 }
 
+// NewDevice needs a file in non-blocking mode.
 func NewDevice(file *os.File) (*Device, error) {
 	connection, err := file.SyscallConn()
 	opened := &Device{connection: connection, poller: requestPoller{hasIdleProcessors: hasIdleProcessors}}

@@ -70,6 +70,7 @@ func (flag expiryFlag) release()         { flag.userCount.Add(-1) }
 
 var errExpiryFlagInUse = errors.New("the next event of the AIO ring is still in use")
 
+// NewExpiryTimer fails if Linux AIO is unavailable, or its ring has an unknown layout.
 func NewExpiryTimer(period time.Duration) (*ExpiryTimer, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
 	if err != nil {

@@ -42,6 +42,7 @@ const (
 	ClassLocal
 )
 
+// Operation describes the requests of one opcode.
 type Operation struct {
 	Name  string
 	Class OperationClass
@@ -97,6 +98,7 @@ var Operations = [...]Operation{
 	OpcodeSyncFS:      {"syncfs", ClassMutation},
 }
 
+// GetOperation returns the operation "unsupported" for an opcode that the mount does not serve.
 func GetOperation(opcode uint32) Operation {
 	if int(opcode) >= len(Operations) || Operations[opcode].Name == "" {
 		return Operation{"unsupported", ClassLocal}

@@ -38,6 +38,7 @@ type ProcessorScaler struct {
 	busyTime time.Time
 }
 
+// NewProcessorScaler sets GOMAXPROCS to 1, unless the user has set it. The time in which device polls counts as idle.
 func NewProcessorScaler(device *Device) *ProcessorScaler {
 	getCPUTime := func() time.Duration { return getProcessCPUTime() - time.Duration(device.poller.polledTime.Load()) }
 	scaler := &ProcessorScaler{getCPUTime: getCPUTime, setProcessorCount: runtime.GOMAXPROCS, maxCount: min(runtime.NumCPU(), maxProcessorCount)}

@@ -30,6 +30,7 @@ type ReplyWriter struct {
 	logger *slog.Logger
 }
 
+// NewReplyWriter needs a timer with the period [ExpiryPeriod].
 func NewReplyWriter(device *Device, timer *ExpiryTimer, logger *slog.Logger) *ReplyWriter {
 	return &ReplyWriter{device: device, timer: timer, logger: logger}
 }

@@ -27,6 +27,7 @@ type SystemCall struct {
 	Arguments [6]uint64
 }
 
+// ReadSystemCall waits up to 1 s until a thread sleeps, and returns its call.
 func ReadSystemCall(threadID uint32) SystemCall {
 	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(sleepPollInterval) {
 		// The thread may not have gone to sleep yet.
@@ -43,6 +44,7 @@ func PeekSystemCall(threadID uint32) (call SystemCall, isRunning bool) {
 	return ParseSystemCall(content), content == "running\n"
 }
 
+// ParseSystemCall decodes the content of /proc/PID/syscall.
 func ParseSystemCall(text string) (call SystemCall) {
 	number, arguments, _ := strings.Cut(text, " ")
 	var err error

@@ -42,16 +42,17 @@ type SchedulingState struct {
 	// IsHidden is set, and nothing else, if the thread exists and /proc does not show it.
 	IsHidden   bool
 	IsRunnable bool
-	// CpuTicks is its user and system time, in ticks of 10 ms.
-	CpuTicks uint64
+	// CPUTicks is its user and system time, in ticks of 10 ms.
+	CPUTicks uint64
 }
 
+// ReadSchedulingState does not wait for the thread.
 func ReadSchedulingState(threadID uint32) SchedulingState {
 	stat, err := readThreadStat(threadID)
 	if err != nil {
 		return SchedulingState{IsHidden: !errors.Is(syscall.Kill(int(threadID), 0), syscall.ESRCH)}
 	}
-	return SchedulingState{IsRunnable: stat.State == "R", CpuTicks: uint64(stat.UTime + stat.STime)}
+	return SchedulingState{IsRunnable: stat.State == "R", CPUTicks: uint64(stat.UTime + stat.STime)}
 }
 
 var openProc = sync.OnceValues(procfs.NewDefaultFS)
