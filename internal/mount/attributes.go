@@ -8,7 +8,6 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/dentry"
-	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -154,7 +153,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	}
 	if change == (client.AttributeChange{}) {
 		// The kernel sends no fields for a chown to the user and group -1, and also before some writes.
-		if input.Valid != 0 || !threadinfo.ReadSystemCall(input.Pid).IsChown() {
+		if input.Valid != 0 || !handler.caller.GetSystemCall().IsChown() {
 			return handler.getAttributes(handler.ctx, inode)
 		}
 		if err := handler.addEmptyChown(inode, &change); err != nil {
@@ -162,7 +161,8 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 		}
 	}
 	// The request names no descriptor, except for a truncation.
-	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.pages.hasUnsavedWrites(inode) && threadinfo.ReadSystemCall(input.Pid).IsDescriptorChange()
+	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 ||
+		handler.cache.pages.hasUnsavedWrites(inode) && handler.caller.GetSystemCall().IsDescriptorChange()
 	return handler.inodes.SetAttributes(handler.withCaller(&input.InHeader), handler.aliases.GetInode(inode), change)
 }
 

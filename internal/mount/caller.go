@@ -26,34 +26,33 @@ func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) 
 
 // readCaller reports false for a caller that no permission restricts. A hidden one has only its user and primary group, even as user 0.
 func (handler *handler) readCaller(header *fuse.InHeader, names ...client.Name) (_ client.Caller, isRestricted bool) {
-	status := threadinfo.ReadStatus(header.Pid)
-	caller := client.Caller{UID: header.Uid, Groups: append(handler.getVolumeGroups(header.Pid, status), header.Gid)}
-	if capabilities, _ := status.GetCapabilities(); capabilities&overridingCapabilities == 0 {
+	caller := client.Caller{UID: header.Uid, Groups: append(handler.getVolumeGroups(), header.Gid)}
+	if capabilities, _ := handler.caller.GetStatus().GetCapabilities(); capabilities&overridingCapabilities == 0 {
 		return caller, true
-	} else if threadinfo.HasOwnIDMaps(header.Pid) {
+	} else if handler.caller.HasOwnIDMaps() {
 		return client.Caller{}, false
 	}
 	seen := []client.Inode{handler.getInode(header.NodeId)}
 	for _, name := range names {
 		seen = append(seen, handler.aliases.GetInode(name.Directory), handler.getResolvedInode(name))
 	}
-	caller.ApprovedInodes = handler.selectMappedInodes(header.Pid, seen)
+	caller.ApprovedInodes = handler.selectMappedInodes(seen)
 	return caller, true
 }
 
-// isUnrestrictedRoot reports whether a thread of user uid is known to pass every permission check.
-func isUnrestrictedRoot(uid, threadID uint32) bool {
+// isUnrestrictedRoot reports whether caller, of user uid, is known to pass every permission check.
+func isUnrestrictedRoot(uid uint32, caller *threadinfo.Caller) bool {
 	if uid != 0 {
 		return false
 	}
-	capabilities, _ := threadinfo.ReadStatus(threadID).GetCapabilities()
-	return capabilities&overridingCapabilities == overridingCapabilities && threadinfo.HasOwnIDMaps(threadID)
+	capabilities, _ := caller.GetStatus().GetCapabilities()
+	return capabilities&overridingCapabilities == overridingCapabilities && caller.HasOwnIDMaps()
 }
 
-// selectMappedInodes keeps the inodes whose current owner and group are mapped in the user namespace of threadID.
+// selectMappedInodes keeps the inodes whose current owner and group are mapped in the user namespace of the caller.
 // The thread's capabilities apply to no others, as in capable_wrt_inode_uidgid.
-func (handler *handler) selectMappedInodes(threadID uint32, inodes []client.Inode) []client.Inode {
-	users, groups := threadinfo.ReadIDMap(threadID, "uid_map"), threadinfo.ReadIDMap(threadID, "gid_map")
+func (handler *handler) selectMappedInodes(inodes []client.Inode) []client.Inode {
+	users, groups := handler.caller.GetUserMap(), handler.caller.GetGroupMap()
 	isMapped := func(mapping threadinfo.IDMap, id uint32) bool {
 		return mapping.Translate(id) != threadinfo.UnknownID || handler.options.AllowsIDMapping && mapping.HasInsideID(id)
 	}

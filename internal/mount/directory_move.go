@@ -37,7 +37,7 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	if _, isClaimed := tree.ClaimPosition(directory, name); isClaimed {
 		return directory, nil
 	}
-	call := threadinfo.ReadSystemCall(threadID)
+	call := handler.caller.GetSystemCall()
 	if call.IsKnown && newNameStack.MatchString(threadinfo.ReadStack(threadID)) {
 		// The kernel would not repeat this call after a failed move, and any node would make it fail with EEXIST.
 		return 0, syscall.EEXIST

@@ -13,6 +13,7 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/dentry"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // fileSystem is the state that all requests share.
@@ -123,6 +124,8 @@ type request struct {
 	ctx context.Context
 	// prefix is the start of the request in shared memory.
 	prefix *supervisor.RequestPrefix
+	// caller reads the state of the thread that waits for the reply.
+	caller threadinfo.Caller
 	// reply tracks what the reply lets the kernel cache.
 	reply reply
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
-	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // The daemon changes a file only for a call that it can identify. Requests omit the caller's groups, capabilities and
@@ -81,7 +80,7 @@ func (handler *handler) mayHaveEntry(directoryID uint64, name string) bool {
 // checkSetGroupID refuses a mode whose set-group-ID bit the commit would drop only because the caller's groups are hidden.
 // setattr_prepare has already removed the bit from the request of a caller that the kernel knows to be outside the group.
 func (handler *handler) checkSetGroupID(input *fuse.SetAttrIn, inode client.Inode) error {
-	if mode, hasMode := input.GetMode(); !hasMode || mode&syscall.S_ISGID == 0 || threadinfo.ReadStatus(input.Pid) != "" {
+	if mode, hasMode := input.GetMode(); !hasMode || mode&syscall.S_ISGID == 0 || handler.caller.GetStatus() != "" {
 		return nil
 	}
 	current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.GetInode(inode))

@@ -17,20 +17,21 @@ import (
 var errNoIDMapping = errors.New("--idmap needs FUSE_ALLOW_IDMAP, which Linux has since 6.12")
 
 // resolveCaller fills in the user and group that the kernel omitted, unless no permission is checked for the request.
-func resolveCaller(header *fuse.InHeader) {
-	if header.Uid != threadinfo.UnknownID || header.Opcode == fusedev.OpcodeRead || header.Opcode == fusedev.OpcodeWrite || !fusedev.GetOperation(header.Opcode).NeedsSession() {
+func (handler *handler) resolveCaller(header *fuse.InHeader) {
+	if header.Uid != threadinfo.UnknownID || header.Opcode == fusedev.OpcodeRead || header.Opcode == fusedev.OpcodeWrite ||
+		!fusedev.GetOperation(header.Opcode).NeedsSession() {
 		return
 	}
-	status := threadinfo.ReadStatus(header.Pid)
-	header.Uid = threadinfo.ReadIDMap(header.Pid, "uid_map").Translate(status.GetFileSystemID("Uid"))
-	header.Gid = threadinfo.ReadIDMap(header.Pid, "gid_map").Translate(status.GetFileSystemID("Gid"))
+	status := handler.caller.GetStatus()
+	header.Uid = handler.caller.GetUserMap().Translate(status.GetFileSystemID("Uid"))
+	header.Gid = handler.caller.GetGroupMap().Translate(status.GetFileSystemID("Gid"))
 }
 
-// getVolumeGroups returns the supplementary groups of the thread that has status, as the volume knows them.
-func (fileSystem *fileSystem) getVolumeGroups(threadID uint32, status threadinfo.Status) []uint32 {
-	groups := status.GetGroups()
-	if fileSystem.options.AllowsIDMapping && len(groups) > 0 {
-		mapping := threadinfo.ReadIDMap(threadID, "gid_map")
+// getVolumeGroups returns the supplementary groups of the caller, as the volume knows them.
+func (handler *handler) getVolumeGroups() []uint32 {
+	groups := handler.caller.GetStatus().GetGroups()
+	if handler.options.AllowsIDMapping && len(groups) > 0 {
+		mapping := handler.caller.GetGroupMap()
 		for index, group := range groups {
 			groups[index] = mapping.Translate(group)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/dentry"
-	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // getName returns the key of a name in the kernel, whose directory may be an alias.
@@ -34,13 +33,14 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
 	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
 	// The reply sets the size that open files read and seek with, and the owner that some calls check.
-	if err == nil && (entry.ValidUntil.IsZero() && handler.cache.pages.isOpen(entry.Inode) || entry.IsOutdated && mayCheckCachedOwner(header)) {
+	if err == nil &&
+		(entry.ValidUntil.IsZero() && handler.cache.pages.isOpen(entry.Inode) || entry.IsOutdated && handler.mayCheckCachedOwner(header)) {
 		entry, err = handler.inodes.LookupPermissions(handler.ctx, directory, name)
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		handler.recordAbsence(key)
 		// Node ID 0 lets the kernel cache the absence. A create goes on to hold the directory's lock, which would block its recall.
-		if !entry.NameValidUntil.IsZero() && !threadinfo.ReadSystemCall(header.Pid).IsCreate() {
+		if !entry.NameValidUntil.IsZero() && !handler.caller.GetSystemCall().IsCreate() {
 			out.SetEntryTimeout(handler.cache.names.grantEntry(&handler.reply, key, &entry))
 		}
 		return fuse.OK

@@ -6,7 +6,6 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/dentry"
 	"github.com/kivane/kivo/internal/mount/fusedev"
-	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // hasNestedNode reports whether the kernel is known to have a node of directory somewhere below name, which resolves to directory too.
@@ -39,5 +38,6 @@ func (fileSystem *fileSystem) getPosition(identity client.Inode) client.Name {
 
 // mayServeRename reports whether the request in progress may be a rename's lookup of name as its source or target.
 func (handler *handler) mayServeRename(name client.Name, threadID uint32) bool {
-	return handler.reply.opcode == fusedev.OpcodeLookup && !isSupervisorThread(threadID) && threadinfo.ReadSystemCall(threadID).MayBeRename() && !handler.excludesRenames(name.Directory)
+	return handler.reply.opcode == fusedev.OpcodeLookup && !isSupervisorThread(threadID) && handler.caller.GetSystemCall().MayBeRename() &&
+		!handler.excludesRenames(name.Directory)
 }

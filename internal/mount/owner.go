@@ -9,7 +9,6 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
-	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -22,17 +21,17 @@ import (
 var refreshingCalls = []int{unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT2}
 
 // mayCheckCachedOwner reports whether the attributes in the reply to a LOOKUP may decide its caller's permission.
-func mayCheckCachedOwner(header *fuse.InHeader) bool {
-	if isUnrestrictedRoot(header.Uid, header.Pid) {
+func (handler *handler) mayCheckCachedOwner(header *fuse.InHeader) bool {
+	if isUnrestrictedRoot(header.Uid, &handler.caller) {
 		return false
 	}
-	call := threadinfo.ReadSystemCall(header.Pid)
+	call := handler.caller.GetSystemCall()
 	return !call.IsKnown || !slices.Contains(refreshingCalls, call.Number)
 }
 
 // reloadOwner precedes the reply to a LOOKUP, whose attributes the kernel may discard; see [permissionState].
 func (handler *handler) reloadOwner(header *fuse.InHeader, identity client.Inode) {
-	if _, isPending := handler.cache.attributes.getPermissions(identity); isPending && mayCheckCachedOwner(header) {
+	if _, isPending := handler.cache.attributes.getPermissions(identity); isPending && handler.mayCheckCachedOwner(header) {
 		// This fails if the kernel has evicted the inode, and then accepts the reply, or if an unprivileged mount cannot reach it.
 		_ = handler.cache.attributes.reloadPermissions(&handler.reply, identity, header.Uid)
 	}

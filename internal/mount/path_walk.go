@@ -21,7 +21,7 @@ var permissionOnlySyscalls = []int{
 // getRequestedAttributes answers a thread's GETATTR. The times of a directory under frequent writes have
 // no lease, so every path through it would cost a request, although a walk reads only its permissions.
 func (handler *handler) getRequestedAttributes(identity client.Inode, input *fuse.GetAttrIn) (client.Attributes, error) {
-	if inode := handler.aliases.GetInode(identity); handler.inodes.LacksTimes(inode) && isCheckingPermissions(input.Pid) {
+	if inode := handler.aliases.GetInode(identity); handler.inodes.LacksTimes(inode) && handler.isCheckingPermissions() {
 		return handler.inodes.GetPermissions(handler.ctx, inode)
 	}
 	return handler.refreshFile(identity)
@@ -30,12 +30,13 @@ func (handler *handler) getRequestedAttributes(identity client.Inode, input *fus
 // isForRead reports whether the request names a descriptor, which Linux does for a regular file before a read or a seek, and never for stat.
 func isForRead(input *fuse.GetAttrIn) bool { return input.Flags()&fuse.FUSE_GETATTR_FH != 0 }
 
-// isCheckingPermissions reports whether a thread is known to wait for a directory's GETATTR that returns no attributes
+// isCheckingPermissions reports whether the caller is known to wait for a directory's GETATTR that returns no attributes
 // to the program. The request does not say so, and in a stat call only the kernel stack tells the walk from its end.
-func isCheckingPermissions(threadID uint32) bool {
+func (handler *handler) isCheckingPermissions() bool {
 	// This also waits until the thread sleeps. The stack of a running thread is unreliable.
-	call := threadinfo.ReadSystemCall(threadID)
-	return call.IsKnown && (slices.Contains(permissionOnlySyscalls, call.Number) || isPermissionStack(threadinfo.ReadStack(threadID)))
+	call := handler.caller.GetSystemCall()
+	return call.IsKnown &&
+		(slices.Contains(permissionOnlySyscalls, call.Number) || isPermissionStack(threadinfo.ReadStack(handler.caller.ThreadID)))
 }
 
 // isPermissionStack interprets /proc/PID/stack, which needs CAP_SYS_ADMIN. The kernel calls both functions through pointers, so neither is inlined.

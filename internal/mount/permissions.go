@@ -124,7 +124,8 @@ func (cache *attributeCache) reloadPermissions(reply *reply, inode client.Inode,
 	state := &node.permissions
 	isOwnerPending, mayDiscard, changeTime := state.isOwnerPending, state.mayDiscard(reply), state.changeTime
 	cache.mu.Unlock()
-	if !isOwnerPending && (!mayDiscard || isUnrestrictedRoot(uid, reply.threadID)) || cache.mayBeSupervisor(uid, reply.threadID) {
+	if !isOwnerPending && (!mayDiscard || isUnrestrictedRoot(uid, &threadinfo.Caller{ThreadID: reply.threadID})) ||
+		cache.mayBeSupervisor(uid, reply.threadID) {
 		return nil
 	}
 	node.reloads.RLock()
@@ -157,7 +158,7 @@ func (handler *handler) requireCurrentPermissions(header *fuse.InHeader, identit
 	}
 	handler.logger.Warn("cannot reload the kernel's permissions", "inode", identity, "error", err)
 	state := getState()
-	if !isDirectory || !state.mayDiscard(&handler.reply) || isUnrestrictedRoot(header.Uid, header.Pid) {
+	if !isDirectory || !state.mayDiscard(&handler.reply) || isUnrestrictedRoot(header.Uid, &handler.caller) {
 		return nil
 	}
 	// The retry must start after the events that can discard its reply.
@@ -201,7 +202,7 @@ func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error 
 	access := posix.GetOpenAccess(int(input.Flags))
 	if input.Flags&openExecuteFlag != 0 {
 		access = access&^posix.AccessRead | posix.AccessExecute
-	} else if access&posix.AccessRead != 0 && threadinfo.ReadStatus(input.Pid).HasCapability(input.Pid, unix.CAP_DAC_READ_SEARCH) {
+	} else if access&posix.AccessRead != 0 && handler.caller.HasCapability(unix.CAP_DAC_READ_SEARCH) {
 		access &^= posix.AccessRead
 	}
 	if !posix.HasAccess(&metapb.Attributes{Mode: latest.mode, Uid: latest.uid}, caller.UID, slices.Contains(caller.Groups, latest.gid), access) {

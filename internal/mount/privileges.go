@@ -38,20 +38,18 @@ func newGroupsCache() *lru.Cache[fuse.Caller, threadGroups] {
 // permission. It returns nil if they keep it in all files. If /proc does not show the caller, only its primary group counts.
 func (handler *handler) readRetainingGroups() *client.GroupSet {
 	header := handler.prefix.Header
-	status := threadinfo.ReadStatus(header.Pid)
-	if status.HasCapability(header.Pid, unix.CAP_FSETID) {
+	if handler.caller.HasCapability(unix.CAP_FSETID) {
 		return nil
 	}
 	if header.Gid == threadinfo.UnknownID {
-		header.Gid = threadinfo.ReadIDMap(header.Pid, "gid_map").Translate(status.GetFileSystemID("Gid"))
+		header.Gid = handler.caller.GetGroupMap().Translate(handler.caller.GetStatus().GetFileSystemID("Gid"))
 	}
-	return client.NewGroupSet(append(handler.getVolumeGroups(header.Pid, status), header.Gid))
+	return client.NewGroupSet(append(handler.getVolumeGroups(), header.Gid))
 }
 
 // keepsPrivileges reports whether the caller has CAP_FSETID, for requests in which the kernel does not say.
 func (handler *handler) keepsPrivileges() bool {
-	threadID := handler.prefix.Header.Pid
-	return threadinfo.ReadStatus(threadID).HasCapability(threadID, unix.CAP_FSETID)
+	return handler.caller.HasCapability(unix.CAP_FSETID)
 }
 
 func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSet {
@@ -66,12 +64,11 @@ func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSe
 
 // addMappedGroup returns groups with that of inode if the caller has CAP_FSETID in a user namespace that maps inode, as in in_group_or_capable.
 func (handler *handler) addMappedGroup(groups *client.GroupSet, inode client.Inode) *client.GroupSet {
-	threadID := handler.prefix.Header.Pid
-	if capabilities, _ := threadinfo.ReadStatus(threadID).GetCapabilities(); groups == nil || capabilities&(1<<unix.CAP_FSETID) == 0 {
+	if capabilities, _ := handler.caller.GetStatus().GetCapabilities(); groups == nil || capabilities&(1<<unix.CAP_FSETID) == 0 {
 		return groups
 	}
 	current, err := handler.inodes.GetPermissions(handler.ctx, inode)
-	if err != nil || !groups.Excludes(current.GID) || len(handler.selectMappedInodes(threadID, []client.Inode{inode})) == 0 {
+	if err != nil || !groups.Excludes(current.GID) || len(handler.selectMappedInodes([]client.Inode{inode})) == 0 {
 		return groups
 	}
 	return client.NewGroupSet(append(slices.Clone(groups.Ids), current.GID))

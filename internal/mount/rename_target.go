@@ -26,7 +26,7 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	if len(sources) == 0 && !hasUnknown || handler.reply.opcode != fusedev.OpcodeLookup || isSupervisorThread(threadID) {
 		return inode, nil
 	}
-	call := threadinfo.ReadSystemCall(threadID)
+	call := handler.caller.GetSystemCall()
 	sourceName, targetName, isVisible := call.ReadRenameNames(threadID)
 	if !call.MayBeRename() || !call.IsKnown && threadinfo.IsOutsideRename(threadID) || isVisible && name.Name != targetName {
 		return inode, nil

@@ -16,6 +16,7 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -237,7 +238,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	operation := fusedev.GetOperation(header.Opcode)
 	call := newInterruptibleCall(worker.prefix, header)
 	worker.call.Store(call)
-	worker.ctx = call.ctx
+	worker.ctx, worker.caller = call.ctx, threadinfo.Caller{ThreadID: header.Pid}
 	server.scaler.Adjust(call.startTime)
 	worker.cache.beginReply(&worker.reply, call.opcode, call.startTime)
 	worker.reply.threadID = call.threadID
@@ -279,7 +280,7 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 	if err := worker.redirectAlias(header); err != nil {
 		return worker.encodeStatus(header.Unique, getStatus(err))
 	}
-	resolveCaller(header)
+	worker.resolveCaller(header)
 	worker.noteLockedInodes(header, worker.input[:size])
 	replySize, status := worker.protocol.HandleRequest([][]byte{worker.input[:size]}, [][]byte{worker.output})
 	if !status.Ok() {

@@ -4,7 +4,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // commitForStat commits the buffered data of a file before a program sees its attributes, because that commit sets ctime.
@@ -15,7 +14,7 @@ func (handler *handler) commitForStat(identity client.Inode, input *fuse.GetAttr
 	if isForRead(input) || !handler.inodes.HasBufferedData(inode) {
 		return nil
 	}
-	if isSupervisorThread(input.Pid) || !threadinfo.ReadSystemCall(input.Pid).MayBeStat() {
+	if isSupervisorThread(input.Pid) || !handler.caller.GetSystemCall().MayBeStat() {
 		return nil
 	}
 	return handler.inodes.CommitFile(handler.ctx, inode)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/mountapi"
-	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/posix"
 )
 
@@ -69,15 +68,11 @@ func (handler *handler) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buff
 	}
 	var list []byte
 	for _, name := range names {
-		if !strings.HasPrefix(name, trustedPrefix) || mayListTrustedXattrs(header) {
+		if !strings.HasPrefix(name, trustedPrefix) || handler.caller.HasCapability(unix.CAP_SYS_ADMIN) {
 			list = append(append(list, name...), 0)
 		}
 	}
 	return copyXattrValue(buffer, list)
-}
-
-func mayListTrustedXattrs(header *fuse.InHeader) bool {
-	return threadinfo.ReadStatus(header.Pid).HasCapability(header.Pid, unix.CAP_SYS_ADMIN)
 }
 
 // copyXattrValue returns the size of value even if buffer is too small, which go-fuse turns into the answer to a size query.
@@ -106,7 +101,7 @@ func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, na
 	return handler.changeXattr(name, func() error {
 		err := handler.inodes.RemoveXattr(handler.withCaller(header), handler.getInode(header.NodeId), name)
 		// The kernel removes capabilities for a write or a truncation, and would fail that if a commit had removed them first.
-		if name == posix.CapabilityXattr && errors.Is(err, unix.ENODATA) && !threadinfo.ReadSystemCall(header.Pid).IsXattrRemoval() {
+		if name == posix.CapabilityXattr && errors.Is(err, unix.ENODATA) && !handler.caller.GetSystemCall().IsXattrRemoval() {
 			return nil
 		}
 		return err

@@ -35,12 +35,12 @@ func (caller *Caller) GetSystemCall() SystemCall {
 
 // GetUserMap returns the mapping from the daemon's user IDs to those of the thread.
 func (caller *Caller) GetUserMap() IDMap {
-	return caller.userMap.getValue(caller.ThreadID, func(threadID uint32) IDMap { return ReadIDMap(threadID, "uid_map") })
+	return caller.userMap.getValue(caller.ThreadID, func(threadID uint32) IDMap { return readIDMap(threadID, "uid_map") })
 }
 
 // GetGroupMap returns the mapping from the daemon's group IDs to those of the thread.
 func (caller *Caller) GetGroupMap() IDMap {
-	return caller.groupMap.getValue(caller.ThreadID, func(threadID uint32) IDMap { return ReadIDMap(threadID, "gid_map") })
+	return caller.groupMap.getValue(caller.ThreadID, func(threadID uint32) IDMap { return readIDMap(threadID, "gid_map") })
 }
 
 // HasOwnIDMaps reports whether the thread's user namespace maps the same IDs as the daemon's.

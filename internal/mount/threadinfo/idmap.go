@@ -44,19 +44,14 @@ var getOwnIDMaps = sync.OnceValue(func() map[string]string {
 	return map[string]string{"uid_map": readThreadFile(self, "uid_map"), "gid_map": readThreadFile(self, "gid_map")}
 })
 
-// ReadIDMap returns the mapping from the daemon's IDs to those of a thread.
-func ReadIDMap(threadID uint32, name string) IDMap {
+// readIDMap returns the mapping from the daemon's IDs to those of a thread.
+func readIDMap(threadID uint32, name string) IDMap {
 	content := readThreadFile(threadID, name)
 	// For a thread of the daemon's own namespace, the file describes the parent namespace.
 	if content == getOwnIDMaps()[name] {
 		return identityMap
 	}
 	return IDMap(content)
-}
-
-// HasOwnIDMaps reports whether the user namespace of threadID maps the same IDs as the daemon's.
-func HasOwnIDMaps(threadID uint32) bool {
-	return ReadIDMap(threadID, "uid_map") == identityMap && ReadIDMap(threadID, "gid_map") == identityMap
 }
 
 // GetFileSystemID returns the last ID of the field Uid or Gid.

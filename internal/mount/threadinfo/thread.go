@@ -106,13 +106,6 @@ func (status Status) GetCapabilities() (uint64, error) {
 	return strconv.ParseUint(status.getField("CapEff"), 16, 64)
 }
 
-// HasCapability reports whether threadID, which has status, holds capability over every inode.
-// Any user has all capabilities in a user namespace of their own.
-func (status Status) HasCapability(threadID uint32, capability uint) bool {
-	capabilities, _ := status.GetCapabilities()
-	return capabilities&(1<<capability) != 0 && HasOwnIDMaps(threadID)
-}
-
 // SignalSet has bit n-1 set for signal n, as in /proc/PID/status.
 type SignalSet uint64
 
