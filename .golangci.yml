@@ -43,6 +43,27 @@ linters:
             - { pkg: github.com/kivane/kivo/internal/tools, desc: tools may link server code }
             - { pkg: github.com/cockroachdb/pebble, desc: only nodes store data }
             - { pkg: go.etcd.io/raft, desc: only nodes run Raft }
+        # The packages of the mount import each other in one direction; see internal/mount/doc.go. An allow entry is more specific.
+        mount-middle:
+          files: ["${config-path}/internal/mount/{dentry,fusedev}/**"]
+          list-mode: lax
+          allow: [github.com/kivane/kivo/internal/mount/supervisor]
+          deny:
+            - { pkg: github.com/kivane/kivo/internal/mount, desc: dentry and fusedev may import only supervisor }
+        mount-bottom:
+          files: ["${config-path}/internal/mount/{mountapi,supervisor,threadinfo}/**", "!$test"]
+          deny:
+            - { pkg: github.com/kivane/kivo/internal/mount, desc: this package imports no other of the mount }
+        # Only kivo mount runs the daemon. Other programs use the packages at the bottom.
+        mount-users:
+          files: ["$all", "!${config-path}/internal/mount/**", "!${config-path}/internal/cli/mount.go"]
+          list-mode: lax
+          allow:
+            - github.com/kivane/kivo/internal/mount/mountapi
+            - github.com/kivane/kivo/internal/mount/supervisor
+            - github.com/kivane/kivo/internal/mount/threadinfo
+          deny:
+            - { pkg: github.com/kivane/kivo/internal/mount, desc: only kivo mount runs the daemon }
     gocognit:
       min-complexity: 35
     nolintlint:

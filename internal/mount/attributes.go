@@ -68,7 +68,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.GetAttrIn, out *fuse.AttrOut) error {
 	threadID, hasWaited := input.Pid, false
 	for ; ; handler.reply.fetchTime = time.Now() {
-		attributes, err := handler.getRequestedAttributes(inode, input)
+		attributes, err := handler.getRequestedAttributes(inode)
 		if err != nil {
 			return err
 		}

@@ -12,13 +12,6 @@ import (
 )
 
 const (
-	// maxKernelTimeout bounds entry and attribute timeouts, and with them a recall whose notification is blocked.
-	maxKernelTimeout = time.Second
-	// replySlack bounds the time from granting a timeout until the kernel starts it.
-	// The second half is for the caller, which starts the timeout when it wakes up.
-	replySlack = 2 * fusedev.MaxWriteDelay
-	// retentionTime is how long an expired grant is still notified, in case the kernel exceeded replySlack.
-	retentionTime = time.Second
 	// mutationQuietTime is how long a directory counts as busy after a local mutation,
 	// and blockedQuietTime how long after a recall that waited for its lock until a timeout expired.
 	mutationQuietTime = 2 * time.Second

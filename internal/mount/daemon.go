@@ -1,11 +1,3 @@
-// Package mount is the FUSE daemon of kivo mount. It translates kernel requests
-// into calls of the inode API of package client, and keeps the kernel's caches
-// coherent with the client's leases. Node IDs are inode numbers, except for the
-// root of the mount.
-//
-// Permissions are checked by the kernel (default_permissions). The kernel's
-// write-back cache stays off, because it ignores sizes that other mounts set;
-// the client buffers writes instead.
 package mount
 
 import (

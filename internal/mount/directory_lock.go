@@ -10,9 +10,6 @@ import (
 // LOOKUP does not say which call it serves, but the lock of its directory tells: a rename holds it
 // exclusively from before its first lookup until its reply, another lookup shares it, and a revalidation holds none.
 
-// directoryLockTimeout bounds the wait for the lock of a directory. Its holder may wait for the lookup.
-const directoryLockTimeout = 100 * time.Millisecond
-
 // noteDirectoryLocks is called by a request that holds the locks of two directories, which may be equal. end must precede its reply.
 func (fileSystem *fileSystem) noteDirectoryLocks(first, second client.Inode) (end func()) {
 	fileSystem.names.NoteMutation(first)

@@ -50,7 +50,9 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		handler.confirmMove(directory, name)
 		return directory, nil
 	}
-	request := dentry.MoveRequest{Directory: directory, Root: client.Inode(handler.cache.root.Load()), Name: name, ThreadID: threadID, MayBeRename: call.MayBeRename()}
+	request := dentry.MoveRequest{
+		Directory: directory, Root: client.Inode(handler.cache.root.Load()), Name: name, ThreadID: threadID, MayBeRename: call.MayBeRename(),
+	}
 	if mayMove && handler.cache.names.canExpireEntries() && tree.BeginMove(request) {
 		if request.MayBeRename {
 			handler.cache.names.noteSpentRetry(threadID)
@@ -67,7 +69,8 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		return directory, nil
 	}
 	// Callers other than a rename keep their alias, because a change invalidates working directories and mounts in it.
-	return handler.aliases.AddAlias(dentry.Alias{Inode: directory, Name: name, FileType: syscall.S_IFDIR, IsSingleUse: call.IsKnown && call.MayBeRename()})
+	isSingleUse := call.IsKnown && call.MayBeRename()
+	return handler.aliases.AddAlias(dentry.Alias{Inode: directory, Name: name, FileType: syscall.S_IFDIR, IsSingleUse: isSingleUse})
 }
 
 // checkOtherNodes precedes the open of a directory through identity. The kernel keeps the flock of a directory per node and sends no

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// fillUseTime is how long an eviction leaves the last filled pages to their callers, so that two mounts both make progress.
-	fillUseTime = 5 * time.Millisecond
 	// maxFillRoundCount is the number of pages that one instruction can need at once: two for its source, and two for its destination.
 	maxFillRoundCount = 4
 	// exitEvictionTimeout bounds releaseLeases, so that the daemon has time left to commit buffered writes.

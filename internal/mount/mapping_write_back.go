@@ -12,15 +12,6 @@ import (
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
-const (
-	// writeBackDelay is how long a drop waits for write-back that began before it, if writesBackCopies.
-	writeBackDelay = 10 * time.Millisecond
-	// inodeLockTimeout bounds the fsync of syncPages, whose caller may be an unlink that holds the inode's lock.
-	inodeLockTimeout = 20 * time.Millisecond
-	// maxSyncTime bounds waitForCopiedPages. The holder of the inode's lock may wait for the mount that has recalled the lease.
-	maxSyncTime = time.Second
-)
-
 // writesBackCopies reports whether Linux is older than 6.16. Write-back then sends a copy of the page, for which only fsync waits.
 var writesBackCopies = sync.OnceValue(func() bool {
 	var system unix.Utsname

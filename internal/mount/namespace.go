@@ -109,7 +109,8 @@ func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fus
 		}
 		identity = entry.Inode
 		if entry.IsDirectory() && !handler.placeDirectory(entry.Inode, key) {
-			if identity, err = handler.aliases.AddAlias(dentry.Alias{Inode: entry.Inode, Name: key, FileType: syscall.S_IFDIR, IsSingleUse: true}); err != nil {
+			alias := dentry.Alias{Inode: entry.Inode, Name: key, FileType: syscall.S_IFDIR, IsSingleUse: true}
+			if identity, err = handler.aliases.AddAlias(alias); err != nil {
 				return err
 			}
 		}

@@ -20,7 +20,7 @@ var permissionOnlySyscalls = []int{
 
 // getRequestedAttributes answers a thread's GETATTR. The times of a directory under frequent writes have
 // no lease, so every path through it would cost a request, although a walk reads only its permissions.
-func (handler *handler) getRequestedAttributes(identity client.Inode, input *fuse.GetAttrIn) (client.Attributes, error) {
+func (handler *handler) getRequestedAttributes(identity client.Inode) (client.Attributes, error) {
 	if inode := handler.aliases.GetInode(identity); handler.inodes.LacksTimes(inode) && handler.isCheckingPermissions() {
 		return handler.inodes.GetPermissions(handler.ctx, inode)
 	}

@@ -11,9 +11,6 @@ import (
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
-// replyTickCount is an advance of a thread's CPU ticks that is far above the cost of processing a reply.
-const replyTickCount = 3
-
 // pendingReply is the last reply with timeouts that one thread was sent. The thread itself starts them when it
 // wakes, which an overloaded host can delay far beyond replySlack. A notification before then would be undone.
 type pendingReply struct {

@@ -16,14 +16,8 @@ import (
 // would then fill pages that belong to no file. So a drop of mapped pages waits for the reads in progress.
 // A read that overlaps it all the same fails, but only if /proc shows its buffer in such a mapping: stdio repeats no read.
 
-const (
-	// maxPinTime bounds the time from the pin of a buffer until the daemon sees its READ or its next page fault.
-	maxPinTime = 20 * time.Millisecond
-	// maxReadWaitTime bounds the wait of a drop, because a read may wait for the mount that waits for the drop.
-	maxReadWaitTime = time.Second
-	// dropRetentionTime exceeds the longest wait of a read or a page fault.
-	dropRetentionTime = 10 * time.Minute
-)
+// dropRetentionTime exceeds the longest wait of a read or a page fault.
+const dropRetentionTime = 10 * time.Minute
 
 // errDetachedBuffer is EINTR because most runtimes then repeat the call.
 var errDetachedBuffer = fmt.Errorf("the buffer of the read may be in mapped pages that were dropped: %w", syscall.EINTR)
@@ -154,7 +148,8 @@ func (cache *mappingCache) admitWithoutCheck(read *directRead) bool {
 }
 
 // findUncheckedDrop returns a drop of an inode in buffers other than those in checked, or else admits read.
-func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[uint64][]threadinfo.AddressRange, checked []*mappingDrop) *mappingDrop {
+func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[uint64][]threadinfo.AddressRange, checked []*mappingDrop,
+) *mappingDrop {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	now := time.Now()

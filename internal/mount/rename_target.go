@@ -72,7 +72,8 @@ const ownNodeFields = fuse.FATTR_SIZE | fuse.FATTR_UID | fuse.FATTR_GID
 // No regular file is ever opened or truncated through an alias, so each has one page cache.
 func (handler *handler) redirectAlias(header *fuse.InHeader) error {
 	identity := client.Inode(header.NodeId)
-	if !dentry.IsAlias(identity) || header.Opcode != fusedev.OpcodeOpen && header.Opcode != fusedev.OpcodeSetAttr && header.Opcode != fusedev.OpcodeGetAttr {
+	if !dentry.IsAlias(identity) ||
+		header.Opcode != fusedev.OpcodeOpen && header.Opcode != fusedev.OpcodeSetAttr && header.Opcode != fusedev.OpcodeGetAttr {
 		return nil
 	}
 	used := handler.aliases.TakeLookupTime(identity)
@@ -83,7 +84,8 @@ func (handler *handler) redirectAlias(header *fuse.InHeader) error {
 	var isRefused bool
 	switch used.FileType {
 	case syscall.S_IFREG:
-		isRefused = header.Opcode == fusedev.OpcodeOpen || header.Opcode == fusedev.OpcodeSetAttr && (*fuse.SetAttrIn)(unsafe.Pointer(header)).Valid&ownNodeFields != 0
+		isRefused = header.Opcode == fusedev.OpcodeOpen ||
+			header.Opcode == fusedev.OpcodeSetAttr && (*fuse.SetAttrIn)(unsafe.Pointer(header)).Valid&ownNodeFields != 0
 	case syscall.S_IFLNK:
 	default:
 		// The kernel uses these types without an OPEN. The retry of a call on a descriptor has the same node, so only one request fails.

@@ -3,8 +3,6 @@ package mount
 import "time"
 
 const (
-	// scanDelay is the time in which a caller has processed a reply, and has entered the directory if its call is a chdir.
-	scanDelay = 500 * time.Millisecond
 	// maxCountedScanTime keeps a scan that was preempted from delaying the next one.
 	maxCountedScanTime = 20 * time.Millisecond
 	// The pause after a scan is its duration times one of these factors, which bound the share of a processor that scans take.

@@ -15,10 +15,6 @@ import (
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
-// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during an allocation,
-// and during a write through the page cache that extends the file. Either can wait for the fill.
-const maxLoweringTime = time.Second
-
 // readWithinSize repeats read until it fills all of requested, or the kernel's size is within its end. writeLease may be nil.
 func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease, requested byteRange, read func() (int, error)) (int, error) {
 	cache := handler.cache

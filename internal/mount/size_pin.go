@@ -27,9 +27,6 @@ import (
 // maxWriterReloadCount bounds the reloads for one request. Notifications and calls that extend the file defeat one.
 const maxWriterReloadCount = 16
 
-// maxSizePinTime bounds waitForLockHolder while the caller or other threads' fills never pause.
-const maxSizePinTime = 10 * time.Second
-
 // hasMappableFile reports whether a descriptor allows a shared writable mapping of inode.
 func (handler *handler) hasMappableFile(inode client.Inode) bool {
 	handler.cache.mu.Lock()

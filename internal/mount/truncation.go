@@ -11,9 +11,6 @@ import (
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
-// invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.
-const invisibleThreadDelay = time.Millisecond
-
 // truncation is a SETATTR of the size. Until the caller of one that extends the file has processed
 // the reply, Linux 7.3 answers stat with its stored size if the reply to the GETATTR has a larger one.
 type truncation struct {

@@ -8,9 +8,6 @@ import (
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
-// maxWalkBarrierTime bounds the checks of a [walkBarrier], which can wait for a stopped shard, and each wait for them.
-const maxWalkBarrierTime = time.Second
-
 // walkBarrier delays the path walks through one directory until the kernel has moved its renamed subdirectories.
 //
 // A walk that reaches an outdated entry makes d_invalidate detach the mounts below it, and no reply to its LOOKUP can prevent that.

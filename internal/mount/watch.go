@@ -16,9 +16,6 @@ import (
 // So a file that is open for reading is watched: the mount keeps a lease on it, and acknowledges a recall only
 // when it has the next lease, and the kernel has dropped the older pages and has the new size.
 
-// maxWatchTime bounds the delay of an open or a recall. Maintenance then repeats the watch, and the pages keep their deadline.
-const maxWatchTime = time.Second
-
 // Invalidate implements [client.CacheObserver].
 func (observer observer) Invalidate(invalidation client.Invalidation) {
 	deadline := time.Now().Add(maxWatchTime)

@@ -1,0 +1,56 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/kivane/kivo/internal/mount/fusedev"
+)
+
+// This file has the durations on which a right answer depends. Those that affect only speed are beside their code.
+// The supervisor has two more: assumedBlockedTime and stuckTimeout.
+
+// maxKernelTimeout bounds entry and attribute timeouts, and with them a recall whose notification is blocked.
+// The kernel enforces it, as it does [fusedev.MaxWriteDelay].
+const maxKernelTimeout = time.Second
+
+// These assume that a thread makes progress inside the kernel, where no request shows it. A longer stall can give a wrong answer.
+const (
+	// replySlack bounds the time from granting a timeout until the kernel starts it.
+	// The second half is for the caller, which starts the timeout when it wakes up.
+	replySlack = 2 * fusedev.MaxWriteDelay
+	// retentionTime is how long an expired grant is still notified, in case the kernel exceeded replySlack.
+	retentionTime = time.Second
+	// replyTickCount is an advance of a thread's CPU ticks that is far above the cost of processing a reply.
+	replyTickCount = 3
+	// invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.
+	invisibleThreadDelay = time.Millisecond
+	// maxPinTime bounds the time from the pin of a buffer until the daemon sees its READ or its next page fault.
+	maxPinTime = 20 * time.Millisecond
+	// fillUseTime is how long an eviction leaves the last filled pages to their callers, so that two mounts both make progress.
+	fillUseTime = 5 * time.Millisecond
+	// writeBackDelay is how long a drop waits for write-back that began before it, if writesBackCopies.
+	writeBackDelay = 10 * time.Millisecond
+	// scanDelay is the time in which a caller has processed a reply, and has entered the directory if its call is a chdir.
+	scanDelay = 500 * time.Millisecond
+)
+
+// These end a wait that may be part of a deadlock; see the lock order in doc.go. The guarantee of that wait is then given up.
+const (
+	// directoryLockTimeout bounds the wait for the lock of a directory. Its holder may wait for the lookup.
+	directoryLockTimeout = 100 * time.Millisecond
+	// inodeLockTimeout bounds the fsync of syncPages, whose caller may be an unlink that holds the inode's lock.
+	inodeLockTimeout = 20 * time.Millisecond
+	// maxWatchTime bounds the delay of an open or a recall. Maintenance then repeats the watch, and the pages keep their deadline.
+	maxWatchTime = time.Second
+	// maxWalkBarrierTime bounds the checks of a [walkBarrier], which can wait for a stopped shard, and each wait for them.
+	maxWalkBarrierTime = time.Second
+	// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during an allocation,
+	// and during a write through the page cache that extends the file. Either can wait for the fill.
+	maxLoweringTime = time.Second
+	// maxSyncTime bounds waitForCopiedPages. The holder of the inode's lock may wait for the mount that has recalled the lease.
+	maxSyncTime = time.Second
+	// maxReadWaitTime bounds the wait of a drop, because a read may wait for the mount that waits for the drop.
+	maxReadWaitTime = time.Second
+	// maxSizePinTime bounds waitForLockHolder while the caller or other threads' fills never pause.
+	maxSizePinTime = 10 * time.Second
+)
