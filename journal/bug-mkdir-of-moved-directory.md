@@ -15,6 +15,6 @@
   `create_below_moved_directory_bypasses_mount` fail with the attempts.
 - Cost (reasoned): one read in `/proc` per lookup of a moved directory.
 - Cost, shown by an independent test: such a `mkdir` does not move the node. If the old path is looked up before another lookup of the new one, the mounts below it
-  are detached, as without the `mkdir` and as in 4f320e9 (`mount/failed_mkdir_leaves_mount_at_old_path`, expected to fail).
+  are detached, as without the `mkdir` and as in 4f320e9 (`mount/failed_mkdir_leaves_mount_at_old_path`). That was [fixed later](directories-in-use.md) for directories in use.
 - Left open: only a daemon with `CAP_SYS_ADMIN` in the initial user namespace can read the stack (`mount/mkdir_of_moved_directory_is_stale_in_user_namespace`).
   The stack was checked on Linux 7.3; a kernel with other frames behaves as before.

@@ -17,8 +17,7 @@
 ## What no daemon can fix
 
 - `getcwd` (fs/d_path.c) and `follow_dotdot` send no request, and no notification moves an entry. They keep the old path until a process looks up
-  the new one. Lookups in the background could shorten that interval, but not remove it, and the daemon does not know which directories are
-  working directories. `programs/getcwd_names_other_directory_after_swap` stays an expected failure.
+  the new one. The supervisor [now makes that lookup](directories-in-use.md), which shortens the interval but cannot remove it.
 - `__d_unalias` only tries the rename lock and the old parent's lock. While local renames keep the former busy, a directory in use gets
   `ESTALE` or a second node. `fuse_dir_operations` has no `flock`, so two descriptors that were both opened before the first lock, or
   whose holder `/proc/locks` hides, can each lock their node.

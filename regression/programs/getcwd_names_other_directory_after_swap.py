@@ -2,7 +2,7 @@
 
 Trigger: a process on west works in site/current. East renames that to site/previous, and site/next to site/current. No fault.
 Expected: 5 s later getcwd returns site/previous, as it does in the control, which renames on west. No parent changes.
-Actual: it returns site/current, which is the new release; after any process has looked that name up, it fails with ENOENT.
+Before the fix: it returned site/current, which is the new release; after any process had looked that name up, it failed with ENOENT.
 """
 
 import os
