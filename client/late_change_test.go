@@ -66,8 +66,8 @@ func TestPinnedWriteUndoesNoChangeOfAnExpiredLease(t *testing.T) {
 	}
 }
 
-func TestMappingAfterAppendPinFencesEarlierLeases(t *testing.T) {
-	for name, expectedErrno := range map[string]syscall.Errno{"appends": 0, "mapping": syscall.EIO} {
+func TestMappingAfterHoldFencesEarlierLeases(t *testing.T) {
+	for name, expectedErrno := range map[string]syscall.Errno{"hold": 0, "mapping": syscall.EIO} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 				silent, holder := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
@@ -76,9 +76,9 @@ func TestMappingAfterAppendPinFencesEarlierLeases(t *testing.T) {
 				writeAll(t, file, []byte("record"))
 				cluster.Partition(silent.host.Name)
 
-				appendPin, err := holder.Inodes().PinForAppends(t.Context(), inode)
+				hold, err := holder.Inodes().HoldWriteLease(t.Context(), inode)
 				require.NoError(t, err)
-				defer appendPin.Release()
+				defer hold.Release()
 				if expectedErrno != 0 {
 					// The pin ignores its recall, so its fence stays.
 					mappingPin, err := holder.Inodes().PinWriteLease(t.Context(), inode, func() {})

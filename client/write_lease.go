@@ -27,15 +27,6 @@ func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRec
 	return &LeasePin{pin, release}, nil
 }
 
-// PinForAppends is PinWriteLease for consecutive appends. The pin must not be passed to [Handle.WritePinned].
-func (inodes *InodeClient) PinForAppends(ctx context.Context, inode Inode) (*LeasePin, error) {
-	hold, err := inodes.HoldWriteLease(ctx, inode)
-	if err != nil {
-		return nil, err
-	}
-	return &LeasePin{hold.pin, hold.Release}, nil
-}
-
 // LeaseHold keeps the exclusive write lease of a file through a recall, like a [LeasePin] under which nothing changes.
 type LeaseHold struct{ pin *writelease.Pin }
 
