@@ -155,12 +155,17 @@ func followRecords(file *os.File, writerCount, recordCount int) error {
 	nextSequences := make([]int, writerCount)
 	buffer := make([]byte, 1<<20)
 	deadline := time.Now().Add(waitTimeout)
-	for seenCount := 0; seenCount < writerCount*recordCount; {
-		size, err := file.Read(buffer)
+	for seenCount, offset := 0, 0; seenCount < writerCount*recordCount; {
+		data, err := readPages(offset, func() ([]byte, error) {
+			_, seekErr := file.Seek(int64(offset), io.SeekStart)
+			size, err := file.Read(buffer)
+			return buffer[:size], errors.Join(seekErr, err)
+		})
 		if err != nil && (!errors.Is(err, io.EOF) || time.Now().After(deadline)) {
 			return fmt.Errorf("after %d records: %w", seenCount, err)
 		}
-		for line := range bytes.Lines(buffer[:size]) {
+		offset += len(data)
+		for line := range bytes.Lines(data) {
 			writer := int(line[0] - '0')
 			if writer >= writerCount || !bytes.Equal(line, formatRecord(writer, nextSequences[writer])) {
 				return fmt.Errorf("after records %v: got %d bytes %.20q with %d zeros", nextSequences, len(line), line, bytes.Count(line, []byte{0}))

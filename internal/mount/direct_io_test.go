@@ -1,6 +1,8 @@
 package mount_test
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"os"
 	"testing"
@@ -19,6 +21,21 @@ func canMapDirectFiles(t *testing.T, cluster *testCluster) bool {
 	}
 	require.NoError(t, errors.Join(err, unix.Munmap(mapping)))
 	return true
+}
+
+// readPages runs read, which starts at offset in a file that has no zero byte and whose size is changing. It repeats a call that shows
+// the limit of the page cache in docs/semantics.md: a thread of this process was preempted during the call, and all zeros lie in one page.
+func readPages(offset int, read func() ([]byte, error)) ([]byte, error) {
+	for {
+		var before, after unix.Rusage
+		beforeErr := unix.Getrusage(unix.RUSAGE_SELF, &before)
+		data, err := read()
+		err = cmp.Or(beforeErr, unix.Getrusage(unix.RUSAGE_SELF, &after), err)
+		first, last := bytes.IndexByte(data, 0), bytes.LastIndexByte(data, 0)
+		if first < 0 || after.Nivcsw == before.Nivcsw || (offset+first)/testPageSize != (offset+last)/testPageSize {
+			return data, err
+		}
+	}
 }
 
 func TestOnlyResizedFilesBypassThePageCache(t *testing.T) {

@@ -73,7 +73,7 @@ func testFollowersOfUnsavedAppends(t *testing.T, cluster *testCluster) {
 	}
 	stop := repeatInBackground(t, func(int) error {
 		_, statErr := cached.Stat()
-		actual, err := readWithSendfile(cached)
+		actual, err := readPages(0, func() ([]byte, error) { return readWithSendfile(cached) })
 		if !bytes.HasPrefix(expected, actual) {
 			return fmt.Errorf("sendfile returned %d bytes with %d zeros", len(actual), bytes.Count(actual, []byte{0}))
 		}

@@ -15,7 +15,11 @@ import (
 func TestFollowerSeesNoZerosAfterRemoteTruncation(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		for _, recordSize := range []int{64, 3000, 12000} {
-			cluster.runInDirectory(t, fmt.Sprint(recordSize), func(t *testing.T, cluster *testCluster) { followTruncatedLog(t, cluster, recordSize) })
+			for name, isAppended := range map[string]bool{"first change": false, "appended before": true} {
+				cluster.runInDirectory(t, fmt.Sprint(recordSize, " ", name), func(t *testing.T, cluster *testCluster) {
+					followTruncatedLog(t, cluster, recordSize, isAppended)
+				})
+			}
 		}
 		for name, addMount := range map[string]func(*testing.T, string) string{
 			"hidden callers": cluster.addMountInPIDNamespace,
@@ -26,17 +30,21 @@ func TestFollowerSeesNoZerosAfterRemoteTruncation(t *testing.T) {
 					t.Skip("namespaces and capabilities need root")
 				}
 				inner.west = addMount(t, "west") + "/" + name
-				followTruncatedLog(t, inner, 3000)
+				followTruncatedLog(t, inner, 3000, false)
 			})
 		}
 	})
 }
 
 // The appender keeps the kernel's size from before each truncation, because one of its writes is nearly always in progress.
-func followTruncatedLog(t *testing.T, cluster *testCluster, recordSize int) {
+func followTruncatedLog(t *testing.T, cluster *testCluster, recordSize int, isAppended bool) {
 	const truncationCount, followerCount = 20, 2
 	path := cluster.west + "/log"
 	writeFile(t, path, []byte("previous"))
+	if isAppended {
+		appendAndClose(t, path, []byte("record"))
+	}
+	isDirect := isAppended && canMapDirectFiles(t, cluster)
 	// Only a file that has been unchanged for a second is opened with the page cache.
 	time.Sleep(1500 * time.Millisecond)
 	getStatus(t, path)
@@ -49,12 +57,20 @@ func followTruncatedLog(t *testing.T, cluster *testCluster, recordSize int) {
 	})()
 	for range followerCount {
 		buffer := make([]byte, 1<<20)
-		defer repeatInBackground(t, func(int) error {
-			time.Sleep(time.Millisecond)
+		read := func() ([]byte, error) {
 			// os.File would repeat the call after EINTR.
 			size, err := unix.Pread(int(follower.Fd()), buffer, 0)
-			if err == nil && bytes.Contains(buffer[:size], []byte{0}) {
-				return fmt.Errorf("pread returned %d bytes with zeros from offset %d", size, bytes.IndexByte(buffer, 0))
+			return buffer[:max(size, 0)], err
+		}
+		if !isDirect {
+			readOnce := read
+			read = func() ([]byte, error) { return readPages(0, readOnce) }
+		}
+		defer repeatInBackground(t, func(int) error {
+			time.Sleep(time.Millisecond)
+			data, err := read()
+			if bytes.Contains(data, []byte{0}) {
+				return fmt.Errorf("pread returned %d bytes with zeros from offset %d", len(data), bytes.IndexByte(data, 0))
 			}
 			return err
 		})()

@@ -15,6 +15,7 @@ from multiprocessing.queues import SimpleQueue
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from page_reads import send_file
 from polling import poll_until
 
 DURATION = 70
@@ -45,9 +46,8 @@ def follow_file(path: Path, failures: SimpleQueue) -> None:
     while True:
         descriptor = os.open(path, os.O_RDONLY)
         for _ in range(random.choice([1, 3, 50])):
-            offset, output = max(end - 3000, 0), os.memfd_create("output")
-            data = os.pread(output, os.sendfile(output, descriptor, offset, 1 << 20), 0)
-            os.close(output)
+            offset = max(end - 3000, 0)
+            data = send_file(descriptor, offset, 1 << 20)
             if 0 in data:
                 failures.put(f"{data.count(0)} zeros at offset {offset + data.index(0)} of {path.name}")
             end = offset + len(data)

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
 from extra_mount import mount_in_pid_namespace
+from page_reads import send_file
 
 DURATION = 40
 RECORD = b"r" * 99 + b"\n"
@@ -37,7 +38,6 @@ def truncate_repeatedly(path: Path, deadline: float) -> None:
 def check_reads(cluster: DevCluster, mount: Path) -> None:
     (cluster.west / "log").write_bytes(RECORD)
     time.sleep(2)
-    read_end, write_end = os.pipe()
     read_count = wrong_count = 0
     with open(mount / "log", "rb") as reader:
         deadline = time.monotonic() + DURATION
@@ -48,9 +48,8 @@ def check_reads(cluster: DevCluster, mount: Path) -> None:
         for thread in threads:
             thread.start()
         while time.monotonic() < deadline:
-            size = os.sendfile(write_end, reader.fileno(), 0, READ_SIZE)
             read_count += 1
-            wrong_count += size > 0 and 0 in os.read(read_end, size)
+            wrong_count += 0 in send_file(reader.fileno(), 0, READ_SIZE)
             time.sleep(0.001)
         for thread in threads:
             thread.join()
