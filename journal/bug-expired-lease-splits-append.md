@@ -1,4 +1,4 @@
-# An expired lease splits a large append (open)
+# An expired lease splits a large append
 
 - **Found by** an independent test of the core.
 - **Symptom.** A mount is paused for over 3 s during an append of over 256 pages or segments. Another mount's append lands inside the record, and every call succeeds. No byte is lost.
@@ -9,3 +9,5 @@
 - **Rejected, by reasoning.** A short write leaves the same fragment, and libraries append the rest at once.
 - **Not tried.** Keeping all parts in the daemon until the last. Linux reports no call that ends early, so each `fsync`, `close`, read and `stat` would have to look for such parts.
 - **Test.** `mount/paused_mount_splits_large_append`, expected to fail.
+
+It was later fixed by a [join](split-appends.md).

@@ -21,3 +21,5 @@ An independent test of the mount found that `pread` into a shared mapping left t
   The kernel also drops pages itself, before any request: in `fuse_direct_io` for a write to them (`local_write_loses_read_into_mapping`), and in `fuse_file_mmap` for another mapping of the file. An `O_RDWR` open [no longer does](bug-open-loses-read-into-mapping.md).
 - **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `read_into_mapping`; `TestCallsSurviveConcurrentRecalls`; the scripts `lock_handover_loses_read_into_mapping` and `recall_loses_read_into_mapping`.
 - **Cost (reasoned).** Each `stat` of a file with mapped stores is a request. A recall of a mapped file can take 1 s longer.
+
+[Pinned pages](pinned-pages.md) has the later work on the open cases.

@@ -9,3 +9,5 @@ This was a documented limit, for appends of over 256 pages, and before Linux 6.6
   all appenders, and a busy one could never give it up at a known end of a call. `hidden_large_append_is_split` shows it. A stall of over 10 s between two parts also ends the lease.
 - **Test.** `TestCallsSurviveConcurrentRecalls`, subtest `split_appends`.
 - **Cost (reasoned).** A split append recalls the other appenders. An appending `writev` costs one read of its vectors.
+
+The pin was later replaced by a [join](split-appends.md).

@@ -10,3 +10,5 @@
 - **Open (reasoned).** A thread that stalls for over 0.1 s with the page locked, without a request, still passes for the write.
 - **Tests.** `TestStoreAfterCachedWrite`. Only `make test-guest` has a kernel that sends such writes.
 - **Cost (reasoned).** Before Linux 6.6, a partial write to a page that was filled since the previous write takes 0.1 s longer if the kernel has evicted that page meanwhile.
+
+The open case [now gives an error](pinned-pages.md).

@@ -117,3 +117,5 @@ A load of 12 logs whose 24 followers shared one core with four busy processes sh
 | Both | 1,762 | 4 |
 
 The remaining cause is inferred to be the [reader's stall](kernel-page-limits.md) on a cached page, of which the daemon sees nothing. The test is unchanged, and can fail on an overloaded machine.
+
+[Direct reads](direct-reads.md) has the later decision.

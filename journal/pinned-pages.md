@@ -1,0 +1,32 @@
+# Pinned pages of writable mappings
+
+## Problem
+
+A direct read pins its buffer. If that is a shared mapping on the volume, `invalidate_complete_folio2` detaches the pages all the same, and the data lands in no file.
+[Earlier fixes](bug-read-into-mapping.md) covered the daemon's own drops during its own reads. Refusing writable mappings is the only exact fix, and would exclude SQLite in WAL mode and LMDB.
+
+## What was done
+
+| Case | Fix | Result |
+|---|---|---|
+| The kernel drops the page before this mount's write | A pin makes its page dirty, so the drop starts with a write-back. That waits up to 1 s for the reads into its pages. Later, a read whose page is absent or was filled again fails with `EINTR`. | `local_write_loses_read_into_mapping` passes |
+| The read is from another file system | A recall waits up to 10 s while `/proc` shows such a read in a process that has opened or filled the file. One that is seen during the drop fails the mapping. | `recall_loses_foreign_read_into_mapping` and `recall_loses_endless_foreign_reads_silently` pass |
+| Before 6.6, a store follows a write whose drop is blocked | If the write itself held the page's lock, the next store needs a fill. So a write-back without one proves the other case, and now fails. | `TestStoreBehindAnUnfinishedDropFailsItsWriteBack`, on a fake kernel |
+
+The recall first waited 1 s, like the wait for the mount's own reads. A read over a 300 ms link then failed its mapping. A failed mapping cannot be retried as a read can, and a holder that renews is never revoked.
+
+The first read of each thread after a write-back now reads its page table in `/proc`. Anonymous buffers need no list of mappings, which is far slower.
+
+## Rejected, by reading 6.12
+
+- Detecting pins by eviction. `mapping_evict_folio` refuses a referenced page, but also a mapped one, and only `invalidate_inode_pages2_range` unmaps other processes' pages.
+- Writing through the page cache. `read` on `O_RDWR` would take the write lease, as it does on 6.1.
+- Searching `/proc` at each write-back. SQLite causes one per commit, and the search reads a file per thread.
+
+## What remains
+
+No request or notification reports a pin, so these reads can still be lost without an error:
+
+- an asynchronous one, or one of a hidden caller, whose buffer `/proc` does not show;
+- one from another file system beside this mount's own write or `mmap`, or one that starts and ends between two searches, 1 ms apart, or one of a process that has only inherited cached pages;
+- one whose reply is written just as a drop has locked its page, so that `set_page_dirty_lock` comes too late.
