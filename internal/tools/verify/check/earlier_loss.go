@@ -30,6 +30,24 @@ func mayReportEarlierLoss(run *history.History, o *operation) bool {
 	})
 }
 
+// mayRefuseUnsavedFile reports whether o is the refused open of a new file, whose write a fault has made
+// fail on that mount, and that no mount had saved when o started.
+func mayRefuseUnsavedFile(run *history.History, o *operation) bool {
+	if !o.IsRefusedRead() || !slices.Contains([]history.Workload{history.Save, history.Edits, history.Append}, o.Workload) {
+		return false
+	}
+	writes := filterOperations(run.Operations, func(write *operation) bool { return write.Kind == history.Write && isSameFile(write, o) })
+	return !slices.ContainsFunc(writes, func(write *operation) bool { return write.IsSuccessful() && write.Precedes(o) }) &&
+		slices.ContainsFunc(writes, func(lost *operation) bool {
+			return lost.Mount == o.Mount && lost.Start < o.End && !strings.HasPrefix(lost.Error, "open ") && isExcusedFailure(run, lost)
+		})
+}
+
+// mayRefuseAfterLoss reports whether an earlier loss of writes on its mount explains the failure of o.
+func mayRefuseAfterLoss(run *history.History, o *operation) bool {
+	return mayRefuseIncompleteTree(run, o) || mayRefuseUnsavedFile(run, o)
+}
+
 // listLaterWrites returns the writes of the file of lost, on its mount, that started after start and ended before end.
 func listLaterWrites(run *history.History, lost *operation, start, end history.Time) []*operation {
 	return filterOperations(run.Operations, func(write *operation) bool {

@@ -111,3 +111,35 @@ func TestFsyncEndsTheExcuseOfAnIncompleteTree(t *testing.T) {
 		require.False(t, mayRefuseIncompleteTree(run, open), test.name)
 	}
 }
+
+func TestOnlyTheMountThatLostAnUnsavedFileMayRefuseIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		adjust    func(lost, save, read *operation)
+		isExcused bool
+	}{
+		"never saved":             {func(_, _, _ *operation) {}, true},
+		"saved after the read":    {func(_, save, read *operation) { save.Key, save.End = read.Key, read.End }, true},
+		"saved by another mount":  {func(_, save, read *operation) { save.Key = read.Key }, false},
+		"read on another mount":   {func(_, _, read *operation) { read.Mount = "west-0" }, false},
+		"read of another file":    {func(_, _, read *operation) { read.Key = "third" }, false},
+		"failure after the open":  {func(_, _, read *operation) { read.Error = "read path: input/output error" }, false},
+		"no accepted write":       {func(lost, _, _ *operation) { lost.Error = "open path: input/output error" }, false},
+		"file with initial bytes": {func(lost, _, read *operation) { lost.Workload, read.Workload = history.Overwrite, history.Overwrite }, false},
+	} {
+		newOperation := func(start time.Duration, kind history.Kind, failure string) *operation {
+			return &operation{
+				Mount: "east-0", Workload: history.Append, Kind: kind, Key: "file", Outcome: history.Failed, Error: failure,
+				Start: history.Time(0).Add(start), End: history.Time(0).Add(start + time.Second),
+			}
+		}
+		lost, save := newOperation(0, history.Write, "close path: input/output error"), newOperation(time.Minute, history.Write, "")
+		save.Mount, save.Key, save.Outcome = "west-0", "other", history.Completed
+		read := newOperation(2*time.Minute, history.Read, "open path: input/output error")
+		test.adjust(lost, save, read)
+		run := &history.History{
+			Faults:     []*history.Fault{{Kind: "kill-mount", End: history.Time(0).Add(time.Second), Impaired: []string{"east-0"}}},
+			Operations: []*operation{lost, save, read},
+		}
+		require.Equal(t, test.isExcused, mayRefuseUnsavedFile(run, read), name)
+	}
+}

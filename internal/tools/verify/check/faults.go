@@ -95,10 +95,10 @@ func checkAvailability(finding *Finding, run *history.History) {
 		}
 		if !isImpaired(run.Faults, o, start, o.End) {
 			finding.EvidenceCount++
-			if o.Outcome == history.Failed && !isRefusedByFullVolume(run.Faults, o) && !mayReportEarlierLoss(run, o) && !mayRefuseIncompleteTree(run, o) {
+			if o.Outcome == history.Failed && !isRefusedByFullVolume(run.Faults, o) && !mayReportEarlierLoss(run, o) && !mayRefuseAfterLoss(run, o) {
 				finding.addViolation([]*operation{o}, "a call failed although no fault impaired its mount")
 			}
-		} else if o.Outcome == history.Failed && mustSucceedInSession(livePeriods, o, start) && !mayFollowExpiredLease(run, o) && !mayRefuseIncompleteTree(run, o) {
+		} else if o.Outcome == history.Failed && mustSucceedInSession(livePeriods, o, start) && !mayFollowExpiredLease(run, o) && !mayRefuseAfterLoss(run, o) {
 			finding.addViolation([]*operation{o}, "a call that buffers no change failed although its mount kept its session")
 		}
 		waiting := *o

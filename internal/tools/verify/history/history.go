@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -184,6 +185,11 @@ func (o *Operation) IsCompleted() bool { return o.Outcome == Completed }
 
 // IsSuccessful reports whether the operation completed without an errno.
 func (o *Operation) IsSuccessful() bool { return o.IsCompleted() && o.Result.Errno == "" }
+
+// IsRefusedRead reports whether the operation is a read whose open failed with EIO.
+func (o *Operation) IsRefusedRead() bool {
+	return o.Kind == Read && o.Outcome == Failed && strings.HasPrefix(o.Error, "open ") && strings.HasSuffix(o.Error, syscall.EIO.Error())
+}
 
 // GetEffectDeadline returns the latest time at which the operation can have taken effect.
 func (o *Operation) GetEffectDeadline() Time {

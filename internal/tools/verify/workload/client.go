@@ -52,12 +52,17 @@ func (c *client) runStep(step func(*client)) {
 	step(c)
 }
 
-// call runs and records one operation. During the audit it repeats a failed operation.
+// call runs and records one operation. During the audit it repeats a failed operation, except a read that a mount with a session
+// refuses. That is permanent for a file that lost writes before its first save, and the availability check reports any other.
 func (c *client) call(operation history.Operation, run func(*history.Result) error) *history.Operation {
-	for {
+	for hasSession := false; ; {
 		recorded := c.callOnce(operation, run)
-		if recorded.IsCompleted() || !c.IsAudit || c.ctx.Err() != nil {
+		if recorded.IsCompleted() || !c.IsAudit || c.ctx.Err() != nil || hasSession && recorded.IsRefusedRead() {
 			return recorded
+		}
+		if recorded.IsRefusedRead() {
+			_, err := os.Lstat(c.getPath(operation.Key))
+			hasSession = err == nil
 		}
 	}
 }
