@@ -17,3 +17,8 @@ An independent test of locks found that one idle mapping, such as SQLite's WAL i
 **Open.** An independent test measured a mapping whose descriptor was closed: 627 locks per second beside one, and 4 beside 200, against over 10,000 in version 2.
 `locks/closed_mapping_slows_every_unlock` is expected to fail.
 So is `locks/mapping_slows_every_unlock`, at times: beside an open descriptor the rate is usually a third or more of that without a mapping, but in one run of the whole suite it was a sixth.
+
+**Later.** The supervisor now opens the file through a clone of the mount (`open_tree`), which fails no `umount`, and so keeps it after a `FLUSH` too. Without `CAP_SYS_ADMIN` nothing changes.
+Beside a closed descriptor the rate went from 261 of 7,140 locks per second (one run) to 3,266 of 7,764 and 2,318 of 5,068, at a load average of over 200. Both scripts are now marked intermittent,
+because each unlock still wakes one thread per mapping, and a ratio of times can miss on a busy host. `cachestat` in the daemon would avoid that thread. It was rejected by reasoning:
+a daemon with a descriptor on its own mount sends itself a `FLUSH` when it dies.

@@ -28,7 +28,7 @@ type kernelNotifier interface {
 	WaitForInodeLock(target supervisor.Target) error
 	WriteBackPages(target supervisor.Target) error
 	SyncFile(target supervisor.Target) error
-	CloseFile(target supervisor.Target)
+	CloseFile(target supervisor.Target, keepsPrivateFile bool)
 	ProbeSharedLock(target supervisor.Target) error
 	CheckParent(nodeID, parentID uint64) error
 }

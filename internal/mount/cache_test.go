@@ -76,7 +76,7 @@ func (kernel *fakeKernel) WriteBackPages(target supervisor.Target) error {
 	return kernel.record(true, "write back %d", target.NodeID)
 }
 
-func (*fakeKernel) CloseFile(supervisor.Target) {}
+func (*fakeKernel) CloseFile(supervisor.Target, bool) {}
 
 func (kernel *fakeKernel) SyncFile(target supervisor.Target) error {
 	return kernel.record(true, "sync %d", target.NodeID)

@@ -75,7 +75,7 @@ type mappingLease struct {
 	// sizeCheck serializes the writers of isSizeRaised. It is never taken under the cache's mutex.
 	sizeCheck    sync.Mutex
 	isSizeRaised atomic.Bool
-	// isOpenInSupervisor is set while a write-back may have left the file open.
+	// isOpenInSupervisor is set once a write-back may have left the file open.
 	isOpenInSupervisor atomic.Bool
 
 	// The cache's mutex guards the other fields.

@@ -51,17 +51,18 @@ func (cache *mappingCache) callWriteBack(lease *mappingLease, writeBack func(sup
 	return err
 }
 
-// closeSupervisorFile keeps the descriptor of a write-back from failing an umount. That descriptor stays open only beside
+// closeSupervisorFile keeps the descriptor of a write-back from failing an umount. Unless it is private, it stays open only beside
 // a program's file without a FLUSH. After one, a mapping may be the file's last reference, and munmap waits for no request. It accepts nil.
 func (cache *mappingCache) closeSupervisorFile(lease *mappingLease) {
 	if lease == nil {
 		return
 	}
 	cache.mu.Lock()
-	isInUse := !lease.isEvicting && slices.ContainsFunc(lease.node.pages.files, func(file *openFile) bool { return file.flushTime.Load() == nil })
+	isEvicting := lease.isEvicting
+	hasDescriptor := slices.ContainsFunc(lease.node.pages.files, func(file *openFile) bool { return file.flushTime.Load() == nil })
 	cache.mu.Unlock()
-	if !isInUse && lease.isOpenInSupervisor.Swap(false) {
-		cache.kernel.CloseFile(supervisor.Target{NodeID: cache.getNodeID(lease.identity)})
+	if (isEvicting || !hasDescriptor) && lease.isOpenInSupervisor.Load() {
+		cache.kernel.CloseFile(supervisor.Target{NodeID: cache.getNodeID(lease.identity)}, !isEvicting)
 	}
 }
 

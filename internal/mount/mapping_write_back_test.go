@@ -22,6 +22,10 @@ func TestUnlocksShareOneDescriptorAndSaveEveryStore(t *testing.T) {
 			require.NoError(t, errors.Join(lockAndUnlock(lock), mapping.storeData([]byte{value}, 0), lockAndUnlock(lock)))
 			requireContent(t, cluster.east+"/index", []byte{value})
 		}
+		// Without CAP_SYS_ADMIN, the supervisor keeps its descriptor only beside one of the program.
+		if os.Geteuid() == 0 {
+			require.NoError(t, mapping.file.Close())
+		}
 		openCount := cluster.countRequests(t, "open")
 		for range unlockCount {
 			require.NoError(t, lockAndUnlock(lock))

@@ -2,7 +2,7 @@
 
 Trigger: a process maps a file and closes the descriptor, as is usual after mmap; no fault.
 Expected: shared flock calls on another file run at a quarter of their previous rate or more, as in mapping_slows_every_unlock.
-Actual: after a FLUSH, the supervisor opens and closes the mapped file for each unlock. --control keeps the descriptor open.
+The supervisor must not open the mapped file again for each unlock. --control keeps the descriptor open.
 """
 
 import fcntl

@@ -26,7 +26,7 @@ type Link struct {
 	lastID  uint64
 	results map[uint64]chan syscall.Errno
 	// writeBackSockets holds the idle ones, by node ID.
-	writeBackSockets map[uint64]*net.UnixConn
+	writeBackSockets map[uint64]*writeBackSocket
 }
 
 // Attach adopts the descriptors that a daemon inherits from its supervisor.
@@ -55,7 +55,7 @@ func Attach() (*Link, error) {
 		done:     make(chan struct{}),
 		results:  make(map[uint64]chan syscall.Errno),
 
-		writeBackSockets: make(map[uint64]*net.UnixConn),
+		writeBackSockets: make(map[uint64]*writeBackSocket),
 	}
 	table.requestScan = func() {
 		_ = sendMessage(socket, message{messageHeader: messageHeader{Kind: kindScan}}) // Fails only if the supervisor has exited.

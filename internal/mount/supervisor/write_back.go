@@ -12,7 +12,8 @@ import (
 )
 
 // Every unlock writes back the mapped files, and a thread with a descriptor costs far more than a write-back of clean pages.
-// So that thread keeps its file open, and serves a socket of its own. A request is one byte, and so is the errno in its result.
+// So that thread keeps its file open, and serves a socket of its own. A request is one byte.
+// Its result is the errno, and whether the file is private: open through a clone of the mount, so that it cannot fail an umount.
 
 const (
 	// writeBackIdleTimeout bounds how long an unused descriptor keeps the mount busy.
@@ -26,6 +27,12 @@ const (
 	requestSync
 )
 
+// writeBackSocket leads to the thread that has one file open.
+type writeBackSocket struct {
+	*net.UnixConn
+	isPrivate bool
+}
+
 // WriteBackPages writes back the dirty pages of a file, and keeps them cached. It may cause an OPEN, and leaves the file open; see CloseFile.
 // Before Linux 6.16 it does not wait for the WRITE requests.
 func (link *Link) WriteBackPages(target Target) error {
@@ -38,14 +45,15 @@ func (link *Link) SyncFile(target Target) error {
 }
 
 // CloseFile returns when the supervisor has closed the descriptor of the last WriteBackPages or SyncFile.
-func (link *Link) CloseFile(target Target) {
-	if socket := link.takeWriteBackSocket(target.NodeID); socket != nil {
+// With keepsPrivateFile, it closes only one that would fail an umount.
+func (link *Link) CloseFile(target Target, keepsPrivateFile bool) {
+	if socket := link.takeWriteBackSocket(target.NodeID, keepsPrivateFile); socket != nil {
 		closeWriteBackSocket(socket)
 	}
 }
 
 func (link *Link) callWriteBack(nodeID uint64, request byte) (err error) {
-	socket := link.takeWriteBackSocket(nodeID)
+	socket := link.takeWriteBackSocket(nodeID, false)
 	if socket != nil && sendWriteBackRequest(socket, request) != nil {
 		// The thread may have reached writeBackIdleTimeout.
 		closeWriteBackSocket(socket)
@@ -69,15 +77,18 @@ func (link *Link) callWriteBack(nodeID uint64, request byte) (err error) {
 	return err
 }
 
-func (link *Link) takeWriteBackSocket(nodeID uint64) *net.UnixConn {
+func (link *Link) takeWriteBackSocket(nodeID uint64, keepsPrivateFile bool) *writeBackSocket {
 	link.mu.Lock()
 	defer link.mu.Unlock()
 	socket := link.writeBackSockets[nodeID]
+	if socket != nil && socket.isPrivate && keepsPrivateFile {
+		return nil
+	}
 	delete(link.writeBackSockets, nodeID)
 	return socket
 }
 
-func (link *Link) openWriteBackSocket(nodeID uint64) (*net.UnixConn, error) {
+func (link *Link) openWriteBackSocket(nodeID uint64) (*writeBackSocket, error) {
 	socket, remote, err := newSocketPair()
 	if err != nil {
 		return nil, err
@@ -87,24 +98,24 @@ func (link *Link) openWriteBackSocket(nodeID uint64) (*net.UnixConn, error) {
 	if _, _, err := link.socket.WriteMsgUnix(header, unix.UnixRights(int(remote.Fd())), nil); err != nil {
 		return nil, errors.Join(ErrDetached, err, socket.Close())
 	}
-	return socket, nil
+	return &writeBackSocket{UnixConn: socket}, nil
 }
 
-func sendWriteBackRequest(socket *net.UnixConn, request byte) error {
-	packet := []byte{request}
-	_, err := socket.Write(packet)
+func sendWriteBackRequest(socket *writeBackSocket, request byte) error {
+	var result [2]byte
+	_, err := socket.Write([]byte{request})
 	if err == nil {
 		waitForResult(socket)
-		_, err = socket.Read(packet)
+		_, err = socket.Read(result[:])
 	}
-	if err == nil && packet[0] != 0 {
-		return syscall.Errno(packet[0])
+	if socket.isPrivate = result[1] != 0; err == nil && result[0] != 0 {
+		return syscall.Errno(result[0])
 	}
 	return err
 }
 
 // waitForResult blocks the thread for up to 1 ms, because the runtime reads no socket while the daemon polls the device.
-func waitForResult(socket *net.UnixConn) {
+func waitForResult(socket *writeBackSocket) {
 	if connection, err := socket.SyscallConn(); err == nil {
 		// The read that follows reports any error.
 		_ = connection.Control(func(descriptor uintptr) {
@@ -114,7 +125,7 @@ func waitForResult(socket *net.UnixConn) {
 }
 
 // closeWriteBackSocket waits for the shutdown by serveWriteBacks. Each step fails only after that.
-func closeWriteBackSocket(socket *net.UnixConn) {
+func closeWriteBackSocket(socket *writeBackSocket) {
 	_ = socket.CloseWrite()
 	_, _ = io.Copy(io.Discard, socket)
 	_ = socket.Close()
@@ -129,11 +140,21 @@ func (daemon *daemonProcess) serveWriteBacks(target Target, socket int) {
 	daemon.writeBackSlots <- struct{}{}
 	defer func() { <-daemon.writeBackSlots }()
 	_ = daemon.supervisor.mount.runOnInode(target, shutDownSocket, func(descriptor int) error {
-		return runOnOpenFile(descriptor, func(file int) error { return runWriteBacks(socket, file) })
+		// This fails without CAP_SYS_ADMIN.
+		clone, err := unix.OpenTree(descriptor, "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		if err != nil {
+			return runOnOpenFile(descriptor, func(file int) error { return runWriteBacks(socket, file, 0) })
+		}
+		defer unix.Close(clone)
+		// The caller's descriptor would keep the mount busy too.
+		if err := unix.Dup3(clone, descriptor, unix.O_CLOEXEC); err != nil {
+			return err
+		}
+		return runOnOpenFile(clone, func(file int) error { return runWriteBacks(socket, file, 1) })
 	})
 }
 
-func runWriteBacks(socket, file int) error {
+func runWriteBacks(socket, file int, privateFlag byte) error {
 	err := unix.SetsockoptTimeval(socket, unix.SOL_SOCKET, unix.SO_RCVTIMEO, new(unix.NsecToTimeval(writeBackIdleTimeout.Nanoseconds())))
 	for packet := make([]byte, 1); err == nil; {
 		if size, err := unix.Read(socket, packet); errors.Is(err, unix.EINTR) {
@@ -147,7 +168,7 @@ func runWriteBacks(socket, file int) error {
 			err = unix.SyncFileRange(file, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 		}
 		errno, _ := errors.AsType[syscall.Errno](err)
-		err = unix.Send(socket, []byte{byte(errno)}, unix.MSG_NOSIGNAL)
+		err = unix.Send(socket, []byte{byte(errno), privateFlag}, unix.MSG_NOSIGNAL)
 	}
 	return err
 }
