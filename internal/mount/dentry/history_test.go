@@ -131,3 +131,12 @@ func TestMutationInTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
 	history.NoteMutation(testName.Directory)
 	assert.False(t, hasConflict(history, target, entry))
 }
+
+func TestLinksConflictOnlyAfterAChange(t *testing.T) {
+	history, link := NewHistory(newHistoryTable(t), testGracePeriod, nil), client.Name{Directory: testName.Directory, Name: "link"}
+	entry := &client.Entry{Attributes: client.Attributes{Inode: testInode, LinkCount: 2, ChangeTime: time.Unix(1, 0)}}
+	history.AddName(testName, entry, 0)
+	assert.False(t, hasConflict(history, link, entry))
+	entry.ChangeTime = time.Unix(2, 0)
+	assert.True(t, hasConflict(history, link, entry))
+}
