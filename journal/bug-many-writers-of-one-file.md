@@ -1,15 +1,17 @@
-# Hundreds of writers of one file wait over 30 s (open)
+# Hundreds of writers of one file wait over 30 s
 
 - **Found by** reading the cost of the [queues of blocked operations](bug-blocked-operations-starve.md), and then measured.
 - **Symptom.** When 600 clients write to one file at once, the last waits about 60 s (three runs), against 35 s in version 2 (one run). No call fails.
 - **Cause.** Each writer holds the exclusive lease for one commit, about 90 ms. A rename from another shard holds the name for longer.
 - **Wrong guess:** that near clients pass far ones. Waits differ between regions by a factor of at most 1.5 (below), so no other order would remove them.
-- **Failed attempt** (ae00df1, undone). No order of 600 exclusive turns is fast enough, but only a buffered change needs one. A change that has waited 6 s returns its lease unused,
+- **First attempt** (ae00df1, undone). No order of 600 exclusive turns is fast enough, but only a buffered change needs one. A change that has waited 6 s returns its lease unused,
   and commits before its call returns, under a shared `observe` lease. The longest of 600 writes fell from 73-74 s (two runs) to 7.2-8.5 s (four runs), on a loaded machine.
 - **Rejected:** committing under no lease. The write could then land after another mount has filled a mapped page, whose write-back would undo it.
-- **Why it is undone.** An independent test paused such a writer for 6 s. Its synced write then landed after its `observe` lease had expired, and another mount's mapped page
-  undid it in 4 of 7 runs (cause by reading: apply fenced only buffered Writes). Such Writes are [fenced and repeated](bug-mapped-store-undoes-late-change.md) now, but the attempt was not repeated with that fence.
-- **Test.** `stress/many_writers_wait_over_30_seconds`, expected to fail.
+- **Why it was undone.** An independent test paused such a writer for 6 s. Its synced write then landed after its `observe` lease had expired, and another mount's mapped page
+  undid it in 4 of 7 runs (cause by reading: apply fenced only buffered Writes). Such Writes are [fenced and repeated](bug-mapped-store-undoes-late-change.md) now.
+- **Fix.** The same change, on top of that fence. It reuses the path of a write on a nearly full volume, which also waits for its commit and repeats a fenced one.
+  A descriptor's truncation stays out of it: committed alone, it would show other mounts an empty file where they now see the old or the new content.
+- **Tests.** `stress/many_writers_wait_over_30_seconds` passed five runs in a row at a load average of over 200. `TestLongQueueOfWritersSharesItsCommits` fails without the fix.
 - **Pins** must exclude all other changes, so they took turns even then. Mappings take one, and so do changes of size or attributes beside an `O_RDWR` descriptor.
   `stress/many_pinning_writers_wait_over_30_seconds` is expected to fail. Renames from other shards onto one name are unchanged too.
 

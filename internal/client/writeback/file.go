@@ -64,12 +64,14 @@ type change struct {
 	apply func(*commit) (addedSize int, filled *writebuffer.Pack)
 	// isAtomic is set if the call waits for the commit. That holds no buffered data, so its failure loses none.
 	isAtomic bool
-	// waitForCommit waits for the commit of an atomic change, and returns its outcome.
+	// waitForCommit waits for the commit of an atomic change, and returns its outcome. If it is nil, the change is always buffered.
 	waitForCommit func(*commit) error
 	// descriptor, if set, makes the change. It is refused after the descriptor has lost writes.
 	descriptor *Descriptor
 	// mode is the write lease that the change needs.
 	mode metapb.WriteMode
+	// isWriteThrough is set for an atomic change that takes an observe lease instead.
+	isWriteThrough bool
 	// pinned, if set, is the lease under which the change was produced.
 	pinned *writelease.Lease
 	// isStore is set for a change that has succeeded already, as a store to a mapping.
@@ -91,6 +93,10 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 	requested.addSideEffects(ctx)
 	for attempt := 1; ; attempt++ {
 		changed, err := table.addChange(ctx, inode, requested)
+		if errors.Is(err, errContended) {
+			requested.setWriteThrough()
+			changed, err = table.addChange(ctx, inode, requested)
+		}
 		if err != nil || !requested.isAtomic {
 			return changed, err
 		}
@@ -110,7 +116,7 @@ func (table *Table) addChange(ctx context.Context, inode volume.InodeID, request
 	}
 	lease := requested.pinned
 	if lease == nil {
-		acquired, err := table.config.Leases.Acquire(ctx, inode, requested.mode)
+		acquired, err := table.acquireChangeLease(ctx, inode, &requested)
 		if err != nil {
 			return nil, err
 		}
