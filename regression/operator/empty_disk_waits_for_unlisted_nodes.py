@@ -6,15 +6,10 @@ Actual: it waits indefinitely beside two healthy regions. The control copies the
 """
 
 import json
-import socket
 import sys
 
 from devcluster import DevCluster, PromiseBroken, run_script
-
-
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+from ports import reserve_address
 
 
 def check(is_control: bool) -> None:
@@ -25,7 +20,7 @@ def check(is_control: bool) -> None:
         if is_old_copy:
             cluster.inject_fault("snapshot", "east-node-0")
         for region in ("west", "europe"):
-            cluster.run_kivo("node", "add", region, f"127.0.0.1:{find_free_port()}")
+            cluster.run_kivo("node", "add", region, reserve_address())
         if not is_control:
             path.write_text(configuration)
         cluster.inject_fault("start", "all")

@@ -3,16 +3,11 @@ Expected: a new mount in east works (brief: the volume keeps serving when a regi
 Actual: it finds no node. The control gives the client the new cluster.yaml. --drain only drains all three initial nodes, and kills none.
 """
 
-import socket
 import sys
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
-
-
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+from ports import reserve_address
 
 
 def check(is_control: bool) -> None:
@@ -23,7 +18,7 @@ def check(is_control: bool) -> None:
         path = cluster.directory / "clients/east-0/cluster.yaml"
         configuration = path.read_text()
         for region in regions:
-            cluster.run_kivo("node", "add", region, f"127.0.0.1:{find_free_port()}")
+            cluster.run_kivo("node", "add", region, reserve_address())
         if not is_control:
             path.write_text(configuration)
         cluster.inject_fault("start", "all")

@@ -6,18 +6,12 @@ The control replaces no node.
 """
 
 import json
-import socket
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from ports import reserve_address
 
 REBUILD_TIMEOUT = 30
-
-
-def find_free_port() -> int:
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return listener.getsockname()[1]
 
 
 def check(is_control: bool) -> None:
@@ -27,7 +21,7 @@ def check(is_control: bool) -> None:
         cluster.inject_fault("snapshot", "east-node-0")
         time.sleep(3)
         if not is_control:
-            cluster.run_kivo("node", "add", "europe", f"127.0.0.1:{find_free_port()}")
+            cluster.run_kivo("node", "add", "europe", reserve_address())
             cluster.inject_fault("start", "europe-node-1")
             cluster.run_kivo("node", "remove", "europe-node-0")
         cluster.run_kivo("status", "--wait-healthy", "60s")
