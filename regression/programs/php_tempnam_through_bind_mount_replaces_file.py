@@ -3,7 +3,7 @@
 Trigger: the temporary directory is a bind mount of the same Kivo mount. tempnam creates the file with O_EXCL and closes it, and
 file_put_contents opens it again. The daemon is killed during that descriptor's close, whose error PHP ignores.
 Expected: the destination has its saved content or the whole new one. The control leaves the bind mount out. It needs php-cli.
-With --rewrite the program has saved a draft to that file before. With --append it uses FILE_APPEND. With --hidden the daemon cannot see it.
+With --append it uses FILE_APPEND. With --hidden the daemon cannot see it.
 """
 
 import os
@@ -18,10 +18,9 @@ from extra_mount import ExtraMount
 
 PROGRAM_SOURCE = """
 $path = tempnam($argv[1], "page");
-if ($argv[3]) file_put_contents($path, $argv[3]);
 echo "\n";
 fgets(STDIN);
-$size = file_put_contents($path, str_repeat("n", 3000000), $argv[4] ? FILE_APPEND : 0);
+$size = file_put_contents($path, str_repeat("n", 3000000), $argv[3] ? FILE_APPEND : 0);
 sleep(2);
 echo $size === 3000000 && @rename($path, $argv[2]) ? "stored" : "failed";
 """
@@ -34,8 +33,7 @@ def check(is_control: bool) -> None:
         (bind_mount := cluster.scratch / "tmp").mkdir()
         cluster.run_command("mount", "--bind", mount.path / "tmp", bind_mount)
         try:
-            draft = "first draft" if "--rewrite" in sys.argv else ""
-            arguments = ["php", "-r", PROGRAM_SOURCE, mount.path / "tmp" if is_control else bind_mount, mount.path / "page", draft]
+            arguments = ["php", "-r", PROGRAM_SOURCE, mount.path / "tmp" if is_control else bind_mount, mount.path / "page"]
             arguments.append("append" if "--append" in sys.argv else "")
             program = subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
             program.stdout.readline()

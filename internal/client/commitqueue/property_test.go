@@ -35,7 +35,9 @@ type modelCommit struct {
 	hasData, hasChunk bool
 	// isDenied makes the shard reject the commit.
 	isDenied bool
-	chunk    *modelChunk
+	// fenceCount is the number of recalls of pins before the shard stops rejecting the commit.
+	fenceCount int
+	chunk      *modelChunk
 }
 
 type modelChunk struct {
@@ -67,6 +69,8 @@ type simulation struct {
 	// lossLimit is the number of the last commit that was queued at the latest loss.
 	lossLimit byte
 	expected  []byte
+	// hasFences lets commits meet fences.
+	hasFences bool
 	// actionCounts is shared by all simulations.
 	actionCounts map[commitqueue.ActionKind]int
 }
@@ -118,6 +122,9 @@ func (s *simulation) addCommit() {
 	s.addedCount++
 	added := &modelCommit{number: s.addedCount, isDenied: s.random.IntN(8) == 0}
 	added.IsBuffered, added.IsSingleUse = s.random.IntN(5) > 0, s.random.IntN(8) == 0
+	if s.hasFences && added.IsBuffered {
+		added.fenceCount = max(0, s.random.IntN(6)-3)
+	}
 	s.queue.Append(added)
 	added.hasData = added.IsBuffered || s.random.IntN(2) == 0
 	if added.hasChunk = added.hasData && s.random.IntN(2) == 0; added.hasChunk {
@@ -131,7 +138,7 @@ func (s *simulation) addCommit() {
 
 func (owner *modelCommit) encode() *metapb.NamespaceOperation {
 	write := &metapb.Write{Inode: testInode, Attributes: &metapb.AttributeChange{}}
-	if owner.isDenied {
+	if owner.isDenied || owner.fenceCount > 0 {
 		write.Attributes.RequiredOwner = new(uint32(1))
 	}
 	for _, offset := range []uint64{0, uint64(owner.number)} {
@@ -170,6 +177,9 @@ func (s *simulation) performAction(action commitqueue.Action[*modelCommit]) {
 	case commitqueue.Submit:
 		owner.EndSubmit(s.send(owner.encode(), action.Predecessor, func(sequence uint64, err error) {
 			if owner.IsAwaitingAnswer(sequence) {
+				if err != nil && owner.fenceCount > 0 {
+					owner.MarkFenced()
+				}
 				s.queue.Answer(owner, err)
 			}
 		}), nil)
@@ -185,6 +195,9 @@ func (s *simulation) performAction(action commitqueue.Action[*modelCommit]) {
 		s.send(namespacetest.WrapConfirmation(testInode, sequence), action.Predecessor, func(_ uint64, err error) {
 			require.Equal(s.t, s.results[sequence].GetError(), err, "outcome of the irrevocable confirmation of commit %d", owner.number)
 		})
+	case commitqueue.RecallPins:
+		owner.fenceCount--
+		s.schedule(owner.EndPinRecall)
 	case commitqueue.Repeat:
 		require.False(s.t, owner.IsSingleUse, "commit %d was exposed to a rollback", owner.number)
 		if owner.hasChunk {
@@ -238,14 +251,21 @@ func (s *simulation) run() {
 	require.Equal(s.t, s.expected, description.Content, "the file holds exactly the commits that succeeded, in order")
 }
 
-func TestFileHoldsExactlyTheCommitsThatSucceeded(t *testing.T) {
+func TestFileHoldsExactlyTheCommitsThatSucceeded(t *testing.T) { runSimulations(t, false) }
+
+func TestFenceThatIsRemovedFailsNoCommit(t *testing.T) {
+	require.Greater(t, runSimulations(t, true)[commitqueue.RecallPins], simulationCount)
+}
+
+// runSimulations returns the number of actions of each kind.
+func runSimulations(t *testing.T, hasFences bool) map[commitqueue.ActionKind]int {
 	actionCounts := map[commitqueue.ActionKind]int{}
 	for seed := range uint64(simulationCount) {
 		isPassed := t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &simulation{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), shard: namespacetest.NewVolume(t, 1), version: volume.ClusterVersion(1 + seed%2),
 				results: map[uint64]*metapb.NamespaceResult{}, applyTimes: map[uint64]time.Time{}, actionCounts: actionCounts,
-				irrevocableSequences: map[uint64]bool{},
+				irrevocableSequences: map[uint64]bool{}, hasFences: hasFences,
 			}
 			s.run()
 		})
@@ -254,4 +274,5 @@ func TestFileHoldsExactlyTheCommitsThatSucceeded(t *testing.T) {
 	for _, kind := range []commitqueue.ActionKind{commitqueue.AwaitRecovery, commitqueue.Confirm, commitqueue.ConfirmIrrevocably, commitqueue.Repeat} {
 		require.Greater(t, actionCounts[kind], simulationCount/10, "actions of kind %d", kind)
 	}
+	return actionCounts
 }
