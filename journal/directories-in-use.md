@@ -32,13 +32,21 @@ All but the last were rejected by reading the code, without a prototype.
   A waiting path walk ends the pause.
 - Before the mount acknowledges the recall of a directory that the last scan found, or that has been looked up since, it revokes the attributes of its parent and grants them no timeout.
   `may_lookup` then sends a `GETATTR` before it has taken the entry or a lock, and that request waits for the move, for at most 1 s.
-- A `GETATTR` can also come from the holder of the directory's lock, which the supervisor's lookup needs. The supervisor reports that it is blocked,
-  and the barrier ends after one more attempt, 100 ms later. The lookup stays queued for the lock.
+- A `GETATTR` can also come from the holder of the directory's lock, which the notification and the supervisor's lookup need. So it waits beyond 100 ms
+  only if its caller is known not to hold that lock. A lookup of the supervisor that is blocked twice, 100 ms apart, ends the barrier and stays queued for the lock.
 - A lookup that overlaps the rename still invalidates the entry. The daemon sees that the name has changed, and has the new path looked up again, which repairs `getcwd`.
 - The supervisor's lookup fails instead of evicting a directory or giving it a second node, and is repeated with a backoff of up to 10 s.
 
 Move prediction and the check of `mkdir`'s kernel stack stay. Programs' own lookups still move the directories that are not in use, and those
 whose lease was not held.
+
+## What failed
+
+- The first barrier held every `GETATTR` for up to 1 s. A `symlink` in the parent then waited under the directory's lock for the check, the check for the
+  release, and the release for the notification that needs that lock. In 1 of 12 renames, both calls took 1.1 s. With the test of the lock, the slowest of 24 took 294 ms.
+- After 21 moves back and forth beside saves, 1 of 3 test runs kept the wrong path. The cause is inferred: a slow lookup moved the entry to a name
+  that was outdated by then, after the check had found the old position right. With a delay of 700 ms added to moving lookups, a rename and its reversal
+  left the wrong path in 2 of 4 runs. Every reply that changes a position now causes another check, and 0 of 4 did.
 
 ## Measurements
 

@@ -46,7 +46,7 @@ type directoryWatcher struct {
 	watches map[client.Inode]context.CancelFunc
 	// barriers holds, by parent, those that no scan has taken.
 	barriers map[client.Inode]*walkBarrier
-	// displaced holds the time of each recent reply that may make the kernel invalidate the entry of a directory.
+	// displaced holds the time of each recent reply that may make the kernel invalidate or move the entry of a directory.
 	displaced map[client.Inode]time.Time
 }
 
@@ -258,7 +258,7 @@ func (fileSystem *fileSystem) listUsedDirectories() map[client.Inode]bool {
 	if err != nil {
 		fileSystem.logger.Warn("cannot list the working directories, which may then not follow renames", "error", err)
 	}
-	leaves, root := fileSystem.directories.listOpenInodes(), client.Inode(fileSystem.cache.root.Load())
+	leaves, root := fileSystem.retentions.listOpenDirectories(), client.Inode(fileSystem.cache.root.Load())
 	for _, inode := range workingDirectories {
 		leaves = append(leaves, client.Inode(inode))
 	}
@@ -271,11 +271,14 @@ func (fileSystem *fileSystem) listUsedDirectories() map[client.Inode]bool {
 	return used
 }
 
-func (table *directoryTable) listOpenInodes() (inodes []client.Inode) {
+// listOpenDirectories includes those that a previous daemon opened.
+func (table *retentionTable) listOpenDirectories() (directories []client.Inode) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	for _, directory := range table.directories {
-		inodes = append(inodes, directory.inode)
+	for key, retained := range table.retentions {
+		if key.directoryHandle != 0 {
+			directories = append(directories, retained.inode)
+		}
 	}
-	return inodes
+	return directories
 }

@@ -94,14 +94,34 @@ func TestDirectoriesInUseFollowRenames(t *testing.T) {
 			cluster.renameInEast(t, "old", "new")
 			waitUntilLinkHasTarget(t, link, cluster.west+"/new")
 		})
+		cluster.runInDirectory(t, "saves-in-both-parents", func(t *testing.T, cluster *testCluster) {
+			cluster.makeDirectories(t, "0/job", "1")
+			link := startProcessIn(t, cluster.west+"/0/job")
+			var stops []func()
+			for index := range 4 {
+				stops = append(stops, repeatInBackground(t, func(number int) error {
+					path := fmt.Sprintf("%s/%d/%d-%d", cluster.west, index%2, index, number)
+					return errors.Join(os.WriteFile(path, []byte("data"), 0o644), os.Rename(path, path+".saved"))
+				}))
+			}
+			for index := range 21 {
+				cluster.renameInEast(t, fmt.Sprint(index%2, "/job"), fmt.Sprint((index+1)%2, "/job"))
+			}
+			for _, stop := range stops {
+				stop()
+			}
+			waitUntilLinkHasTarget(t, link, cluster.west+"/1/job")
+		})
 		cluster.runInDirectory(t, "restarted-daemon", func(t *testing.T, cluster *testCluster) {
-			cluster.makeDirectories(t, "old/job", "new")
-			link := startProcessIn(t, cluster.west+"/old/job")
+			cluster.makeDirectories(t, "old/job", "new", "opened")
+			link, opened := startProcessIn(t, cluster.west+"/old/job"), openFile(t, cluster.west+"/opened", os.O_RDONLY)
 			cluster.Fault(devcluster.Kill, "west-0")
 			cluster.renameInEast(t, "old/job", "new/job")
 			waitUntilLinkHasTarget(t, link, cluster.west+"/new/job")
 			cluster.renameInEast(t, "new", "newer")
 			waitUntilLinkHasTarget(t, link, cluster.west+"/newer/job")
+			cluster.renameInEast(t, "opened", "renamed")
+			waitUntilLinkHasTarget(t, fmt.Sprint("/proc/self/fd/", opened.Fd()), cluster.west+"/renamed")
 		})
 	})
 }

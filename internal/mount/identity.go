@@ -31,7 +31,13 @@ func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, th
 	if err != nil || identity != entry.Inode || !entry.IsDirectory() {
 		return identity, err
 	}
-	return handler.chooseDirectoryNode(entry, name, threadID)
+	changeCount := handler.tree.GetChangeCount(entry.Inode)
+	identity, err = handler.chooseDirectoryNode(entry, name, threadID)
+	if handler.tree.GetChangeCount(entry.Inode) != changeCount {
+		// name may be outdated by now, and the check that followed its recall may have found the old position right.
+		handler.directoryWatcher.markDisplaced(entry.Inode)
+	}
+	return identity, err
 }
 
 // recordName notes that the reply out resolves name to identity. found is nil if the request has created name.

@@ -53,9 +53,16 @@ func (handler *handler) waitForBarriers(identity client.Inode, threadID uint32) 
 		return
 	}
 	handler.directoryWatcher.recordWaiter(identity)
-	deadline := time.Now().Add(maxWalkBarrierTime)
-	for _, barrier := range barriers {
-		wait.UntilClosed(barrier.released, time.Until(deadline))
+	startTime := time.Now()
+	waitForRelease := func(timeout time.Duration) (isReleased bool) {
+		return !slices.ContainsFunc(barriers, func(barrier *walkBarrier) bool {
+			return !wait.UntilClosed(barrier.released, timeout-time.Since(startTime))
+		})
+	}
+	// may_create and may_delete check the permissions under the directory's lock. The recall's notification and the supervisor's
+	// lookup need that lock, so the wait goes on only if the caller is known not to hold it.
+	if !waitForRelease(directoryLockTimeout) && handler.excludesRenames(identity) {
+		waitForRelease(maxWalkBarrierTime)
 	}
 	handler.reply.fetchTime = time.Now()
 }

@@ -46,6 +46,8 @@ type Tree struct {
 type Position struct {
 	Name        client.Name
 	lookupCount uint64
+	// changeCount counts the changes of Name from one name to another.
+	changeCount uint64
 	// replyTime is that of the last reply that referenced the node.
 	replyTime time.Time
 	// isUncertain is set if a rename by this mount may have moved the node to any parent.
@@ -83,6 +85,9 @@ func NewTree(shared *supervisor.HandleTable, timeouts MoveTimeouts) *Tree {
 func (tree *Tree) setNameLocked(directory client.Inode, known *Position, name client.Name) {
 	if known.Name == name {
 		return
+	}
+	if known.Name != (client.Name{}) {
+		known.changeCount++
 	}
 	if others := slices.DeleteFunc(tree.byName[known.Name], func(listed client.Inode) bool { return listed == directory }); len(others) > 0 {
 		tree.byName[known.Name] = others
@@ -180,6 +185,16 @@ func (tree *Tree) GetName(directory client.Inode) client.Name {
 		return known.Name
 	}
 	return client.Name{}
+}
+
+// GetChangeCount returns how often the position of directory has changed, or 0 if it has none.
+func (tree *Tree) GetChangeCount(directory client.Inode) uint64 {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
+	if known, isKnown := tree.positions.Peek(directory); isKnown {
+		return known.changeCount
+	}
+	return 0
 }
 
 // GroupByParent returns the directories that have one of names as their position, or are among inodes. The key is 0 if the parent is unknown.
