@@ -94,8 +94,9 @@ func runAsynchronousIO(t *testing.T, opcode uint16, file *os.File, buffer []byte
 	var pinner runtime.Pinner
 	pinner.Pin(request)
 	defer pinner.Unpin()
-	_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, contextID, 1, uintptr(unsafe.Pointer(&request)))
-	require.Zero(t, errno)
+	if _, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, contextID, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return -int64(errno)
+	}
 	var event struct{ _, _, result, _ int64 }
 	for errno = unix.EINTR; errno == unix.EINTR; {
 		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, contextID, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)

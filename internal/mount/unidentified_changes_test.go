@@ -7,7 +7,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"unsafe"
@@ -39,32 +38,32 @@ func writeWithSystemCall(_ *testing.T, file *os.File, data []byte, offset int64,
 	return int64(count)
 }
 
-// Each test runs for the three kinds of write whose flags the daemon cannot read. The western mount makes them.
-func TestUnidentifiedWrites(t *testing.T) {
-	runOnCluster(t, func(cluster *testCluster) {
-		runTests := func(t *testing.T, name string, cluster *testCluster, write flaggedWriter) {
-			for mode, openFlags := range map[string]int{"write_only": os.O_WRONLY, "read_write": os.O_RDWR, "direct": os.O_WRONLY | unix.O_DIRECT} {
-				for testName, test := range map[string]func(*testing.T, *testCluster, flaggedWriter, int){
-					"outdated_size":      testWriteAtOutdatedSize,
-					"racing_append_flag": testRacingAppendFlag,
-					"shared_log":         testAppendsToSharedLog,
-					"rotated_log":        testAppendsToRotatedLog,
-					"database":           testDatabaseWrites,
-					"no_append_flag":     testNoAppendFlag,
-				} {
-					cluster.runInDirectory(t, strings.Join([]string{name, mode, testName}, "-"), func(t *testing.T, cluster *testCluster) {
-						test(t, cluster, write, openFlags)
-					})
-				}
-			}
+func TestUnidentifiedWritesOfAIO(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) { runUnidentifiedWrites(t, cluster, writeWithAIO) })
+}
+
+func TestUnidentifiedWritesOfRing(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) { runUnidentifiedWrites(t, cluster, writeWithRing) })
+}
+
+func TestUnidentifiedWritesOfHiddenCallers(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) { runUnidentifiedWrites(t, cluster.hideWesternCallers(t), writeWithSystemCall) })
+}
+
+// runUnidentifiedWrites runs each test for one kind of write whose flags the western daemon cannot read.
+func runUnidentifiedWrites(t *testing.T, cluster *testCluster, write flaggedWriter) {
+	for mode, openFlags := range map[string]int{"write_only": os.O_WRONLY, "read_write": os.O_RDWR, "direct": os.O_WRONLY | unix.O_DIRECT} {
+		for name, test := range map[string]func(*testing.T, *testCluster, flaggedWriter, int){
+			"outdated_size":      testWriteAtOutdatedSize,
+			"racing_append_flag": testRacingAppendFlag,
+			"shared_log":         testAppendsToSharedLog,
+			"rotated_log":        testAppendsToRotatedLog,
+			"database":           testDatabaseWrites,
+			"no_append_flag":     testNoAppendFlag,
+		} {
+			cluster.runInDirectory(t, mode+"_"+name, func(t *testing.T, cluster *testCluster) { test(t, cluster, write, openFlags) })
 		}
-		runTests(t, "aio", cluster, writeWithAIO)
-		t.Run("io_uring", func(t *testing.T) {
-			runOnRing(t, ringEntry{})
-			runTests(t, "io_uring", cluster, writeWithRing)
-		})
-		t.Run("hidden", func(t *testing.T) { runTests(t, "hidden", cluster.hideWesternCallers(t), writeWithSystemCall) })
-	})
+	}
 }
 
 // testWriteAtOutdatedSize appends with RWF_APPEND after another mount has changed the size. The repeated call must succeed.
