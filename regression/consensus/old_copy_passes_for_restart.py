@@ -22,7 +22,8 @@ def check(is_control: bool) -> None:
         cluster.inject_fault("kill", "all")
         if not is_control:
             cluster.inject_fault("snapshot", "east")
-            os.link(node_directory / "data/copy-check", cluster.scratch / "copy-check")
+            if "--block-snapshot" in sys.argv:
+                os.link(node_directory / "data/copy-check", cluster.scratch / "copy-check")
             for target in ("east", "west", "west-0"):
                 cluster.inject_fault("start", target)
             expected = "version 2"
