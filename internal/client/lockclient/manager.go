@@ -117,6 +117,7 @@ func NewManager(config Config) *Manager {
 
 // Close fails the waiting requests and returns the ranges that no process holds.
 // The others are given away only after the session is fenced, because writes under them may be in flight.
+// ListRanges still reports them, because their owners have not released them and a mount records them for its next daemon.
 // The caller has committed all buffered changes, or has ended the session.
 func (manager *Manager) Close() {
 	answers, count := manager.returnAllUnusedRanges()
@@ -138,7 +139,7 @@ func (manager *Manager) returnAllUnusedRanges() (answers chan struct{}, count in
 		table.failRequests()
 		table.lastUseTime = time.Time{}
 		// A local grant ends with the session.
-		if manager.mu.session.Err() == nil && table.grant == nil {
+		if manager.isSessionAliveLocked() && table.grant == nil {
 			table.returnUnusedRanges(time.Now())
 			table.log.admitDowngrades(len(table.log.deferredDowngrades))
 			if operation := table.reconcile(time.Now()); operation != nil {
@@ -146,10 +147,16 @@ func (manager *Manager) returnAllUnusedRanges() (answers chan struct{}, count in
 				manager.submitLocked(table, operation, func() { answers <- struct{}{} })
 			}
 		}
-		manager.deleteTableLocked(table)
+		if len(table.owners) == 0 {
+			manager.deleteTableLocked(table)
+		}
 	}
 	manager.mu.session = nil
 	return answers, count
+}
+
+func (manager *Manager) isSessionAliveLocked() bool {
+	return manager.mu.session != nil && manager.mu.session.Err() == nil
 }
 
 // Acquire gives owner the range, replacing what it holds there. A request that
@@ -362,7 +369,7 @@ func (manager *Manager) reconcileLocked(table *table) {
 	// The time is read first, so the session was alive at it.
 	now := time.Now()
 	table.dropInterruptedRequests(now)
-	isAlive := manager.mu.session != nil && manager.mu.session.Err() == nil
+	isAlive := manager.isSessionAliveLocked()
 	if isAlive && table.grant != nil {
 		manager.serveGrantLocked(table, now)
 	}

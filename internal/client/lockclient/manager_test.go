@@ -210,6 +210,18 @@ func TestCloseReturnsOnlyUnusedRanges(t *testing.T) {
 	})
 }
 
+func TestClosedManagerListsRangesUntilTheirRelease(t *testing.T) {
+	runWithClients(t, func(t *testing.T, _ *fakeShard, client, _ *fakeSession) {
+		require.NoError(t, client.tryLock(1, exclusive))
+		client.manager.Close()
+		require.Equal(t, lockrange.Set{exclusive}, client.manager.ListRanges(testTarget, 1))
+		require.NoError(t, client.manager.Release(testTarget, 1, 10, lockrange.MaxOffset))
+		require.Equal(t, lockrange.Set{{End: 9, Mode: lockrange.Exclusive}}, client.manager.ListRanges(testTarget, 1))
+		client.unlock(1)
+		require.Empty(t, client.manager.ListRanges(testTarget, 1))
+	})
+}
+
 func TestRangeLimit(t *testing.T) {
 	runWithClients(t, func(t *testing.T, _ *fakeShard, client, _ *fakeSession) {
 		require.NoError(t, client.tryLock(1, exclusive))
