@@ -9,13 +9,25 @@ A direct read pins its buffer. If that is a shared mapping on the volume, `inval
 
 | Case | Fix | Result |
 |---|---|---|
-| The kernel drops the page before this mount's write | A pin makes its page dirty, so the drop starts with a write-back. That waits up to 1 s for the reads into its pages. Later, a read whose page is absent or was filled again fails with `EINTR`. | `local_write_loses_read_into_mapping` passes |
+| The kernel drops the page before this mount's write | That drop happens under the inode's lock. The supervisor holds that lock from the start of a read into the mapping, for up to 1 s, and again around its reply. Under it, a read whose page is absent or was filled again fails with `EINTR`. | `local_write_loses_read_into_mapping` and `TestDirectReadsIntoAMapping` pass |
 | The read is from another file system | A recall waits up to 10 s while `/proc` shows such a read in a process that has opened or filled the file. One that is seen during the drop fails the mapping. | `recall_loses_foreign_read_into_mapping` and `recall_loses_endless_foreign_reads_silently` pass |
 | Before 6.6, a store follows a write whose drop is blocked | If the write itself held the page's lock, the next store needs a fill. So a write-back without one proves the other case, and now fails. | `TestStoreBehindAnUnfinishedDropFailsItsWriteBack`, on a fake kernel |
 
 The recall first waited 1 s, like the wait for the mount's own reads. A read over a 300 ms link then failed its mapping. A failed mapping cannot be retried as a read can, and a holder that renews is never revoked.
 
-The first read of each thread after a write-back now reads its page table in `/proc`. Anonymous buffers need no list of mappings, which is far slower.
+A first attempt delayed the write-back with which a drop begins, since a pin makes its page dirty. It passed the script, but a write-back can precede the `READ`, and a clean page is dropped without a request.
+One thread read single bytes into a page that another wrote to, for 15 s, once per row, on a loaded host:
+
+| Daemon | Reads | Lost | `EINTR` | Writes |
+|---|---|---|---|---|
+| Version 3 | 26,843 | 2,466 | 4,667 | 6,210 |
+| Write-back waits for reads | 12,026 | 79 | 9,025 | 4,118 |
+| **The inode's lock** | 8,587 | 0 | 796 | 1,007 |
+
+`/proc/PID/pagemap` and `maps` take the lock of the address space, which `mmap` holds while it waits for a page. A recall that waited for them froze a process with several mounts for 10 s at a time,
+as an independent test found. A drop now waits 50 ms for them.
+
+**Cost.** While a mount has a mapping lease, each direct read there reads its caller's system call and page table in `/proc`. Anonymous buffers need no list of mappings, which is far slower.
 
 ## Rejected, by reading 6.12
 
@@ -29,4 +41,4 @@ No request or notification reports a pin, so these reads can still be lost witho
 
 - an asynchronous one, or one of a hidden caller, whose buffer `/proc` does not show;
 - one from another file system beside this mount's own write or `mmap`, or one that starts and ends between two searches, 1 ms apart, or one of a process that has only inherited cached pages;
-- one whose reply is written just as a drop has locked its page, so that `set_page_dirty_lock` comes too late.
+- one whose reply overlaps another `mmap` of the file, because `fuse_file_mmap` drops pages without the inode's lock.

@@ -23,4 +23,5 @@ A thread that sleeps in the same call is still in it. One that has run for 30 ms
 - Over 4 MiB, the size of one chunk, the parts are written one by one. Refusing them would break `dd bs=8M oflag=append` on a file that nobody shares.
 - So are those of io_uring, AIO and hidden callers, whose size is unknown, and those on a nearly full volume, where a joined append could fail after its first parts were acknowledged.
 - If the joined append fails, the kernel reports the earlier parts as written. They count as lost writes.
-- An `O_DSYNC` append that ends at an invalid buffer returns before its parts are durable.
+- A synchronous append is held only if `/proc` shows all its buffers as readable. Without that check, an independent test lost the bytes that a call with an invalid buffer had reported
+  (`short_synchronous_append_is_not_saved`). A thread that unmaps a buffer during the call can still cause that.

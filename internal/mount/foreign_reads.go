@@ -42,27 +42,43 @@ func (mapping *mappingState) noteMapperLocked(threadID uint32) {
 	mapping.mapperThreads[threadID] = true
 }
 
-// hasForeignRead can block on the lock of an address space, whose holder may wait for the next lease.
-func (cache *mappingCache) hasForeignRead(lease *mappingLease) bool {
+// searchForeignReads returns a channel that delivers whether such a read was in progress during the call.
+// The result waits for the lock of the readers' address spaces, whose holder can wait for this recall. So no caller may wait long for it.
+func (cache *mappingCache) searchForeignReads(lease *mappingLease) <-chan bool {
 	cache.mu.Lock()
 	mappers := slices.Collect(maps.Keys(lease.node.pages.mapping.mapperThreads))
 	cache.mu.Unlock()
-	return slices.ContainsFunc(threadinfo.ListThreads(mappers), func(threadID uint32) bool {
-		return threadinfo.IsInForeignDirectRead(threadID, uint64(lease.pin.Inode()))
-	})
+	var reads []*threadinfo.DirectRead
+	for _, threadID := range threadinfo.ListThreads(mappers) {
+		// A thread with a request here reads from this mount.
+		if read := threadinfo.PeekDirectRead(threadID); read != nil && !cache.hasDirectRead(threadID) {
+			reads = append(reads, read)
+		}
+	}
+	isFound := make(chan bool, 1)
+	go func() {
+		isFound <- slices.ContainsFunc(reads, func(read *threadinfo.DirectRead) bool { return read.IsForeignTo(uint64(lease.pin.Inode())) })
+	}()
+	return isFound
+}
+
+func (cache *mappingCache) hasDirectRead(threadID uint32) bool {
+	return len(cache.listDirectReads(func(read *directRead) bool { return read.threadID == threadID })) > 0
 }
 
 // waitForForeignReads precedes the eviction for a recall, because the reads may need further fills.
 func (cache *mappingCache) waitForForeignReads(lease *mappingLease) {
-	deadline, finished := time.Now().Add(maxForeignReadWaitTime), make(chan struct{})
-	go func() {
-		defer close(finished)
-		backoff := wait.Backoff{Min: foreignReadPollInterval, Max: replySlack}
-		for lease.pin.IsValid() && time.Now().Before(deadline) && cache.hasForeignRead(lease) {
-			time.Sleep(backoff.Next())
+	deadline, backoff := time.Now().Add(maxForeignReadWaitTime), wait.Backoff{Min: foreignReadPollInterval, Max: replySlack}
+	for ; lease.pin.IsValid() && time.Now().Before(deadline); time.Sleep(backoff.Next()) {
+		select {
+		case isFound := <-cache.searchForeignReads(lease):
+			if !isFound {
+				return
+			}
+		case <-time.After(addressSpaceTimeout):
+			return
 		}
-	}()
-	wait.UntilClosed(finished, maxForeignReadWaitTime)
+	}
 }
 
 // watchForeignReads precedes the drop of an eviction, and its result follows it.
@@ -70,16 +86,17 @@ func (fileSystem *fileSystem) watchForeignReads(lease *mappingLease) (finish fun
 	dropped, finished := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(finished)
-		for isDropped := false; !fileSystem.cache.mappings.hasForeignRead(lease); isDropped = wait.UntilClosed(dropped, foreignReadPollInterval) {
+		for isDropped := false; !<-fileSystem.cache.mappings.searchForeignReads(lease); {
 			if isDropped {
 				return
 			}
+			isDropped = wait.UntilClosed(dropped, foreignReadPollInterval)
 		}
 		fileSystem.failMappings(lease, errDetachedForeignRead)
 	}()
 	return func() {
 		close(dropped)
-		wait.UntilClosed(finished, replySlack)
+		wait.UntilClosed(finished, addressSpaceTimeout)
 	}
 }
 

@@ -41,6 +41,8 @@ type mappingState struct {
 
 	// fileCount counts the open files that allow a shared writable mapping.
 	fileCount int
+	// lockHold is nil unless direct reads into a mapping hold the inode's lock or wait for it.
+	lockHold *inodeLockHold
 	// mapperThreads holds threads that have opened or filled the file while fileCount was positive.
 	mapperThreads map[uint32]bool
 	// lease is nil unless it is held. isLeasing is set while runMappingLeases runs.
@@ -86,6 +88,8 @@ type mappingLease struct {
 	hasMappableFill bool
 	// undroppedPages holds the pages whose drop a write has not awaited, until they are filled again; see [pageCache.tryDropLastPage].
 	undroppedPages []byteRange
+	// refills holds the latest ones.
+	refills []refill
 	// checkedSize is a size that the file has had under the lease.
 	checkedSize uint64
 }

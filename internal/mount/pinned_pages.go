@@ -19,6 +19,10 @@ import (
 // dropRetentionTime exceeds the longest wait of a read or a page fault.
 const dropRetentionTime = 10 * time.Minute
 
+// addressSpaceTimeout bounds the wait of a drop for /proc to show a thread's mappings. That takes the lock of its address space,
+// which an mmap or a page fault can hold while it waits for the drop.
+const addressSpaceTimeout = 50 * time.Millisecond
+
 // errDetachedBuffer is EINTR because most runtimes then repeat the call.
 var errDetachedBuffer = fmt.Errorf("the buffer of the read may be in mapped pages that were dropped: %w", syscall.EINTR)
 
@@ -27,12 +31,12 @@ type pinTable struct {
 	reads map[*directRead]struct{}
 	// drops holds those in progress, and each inode's last one with stores.
 	drops []*mappingDrop
-	// checkTimes holds when each thread's last read was admitted, since the last write-back and the end of the last drop.
+	// checkTimes holds when each thread's last read was admitted, since the end of the last drop.
 	checkTimes map[uint32]time.Time
 	// activeDropCount counts the drops in progress.
 	activeDropCount int
-	// replyTime is that of the last direct read, and writeBackTime that of the last write-back.
-	replyTime, writeBackTime time.Time
+	// replyTime is that of the last direct read.
+	replyTime time.Time
 }
 
 type directRead struct {
@@ -41,15 +45,41 @@ type directRead struct {
 	// isAdmitted is set when the reply waits for nothing any more.
 	isAdmitted bool
 	answered   chan struct{}
-	// exposed holds the pinned pages that were written back. isDetached is set if one of them has been dropped.
-	exposed    []exposedPages
-	isDetached bool
+	// requested is the part of the source that the request names.
+	requested byteRange
+	// lockReleases ends the holds of [mappingCache.excludeWrites]. Only the goroutine of the request uses it.
+	lockReleases []func()
 
 	// listing sets buffers and hasAllBuffers, and then closes listed. The cache's mutex does not guard them.
 	listing       sync.Once
 	listed        chan struct{}
 	buffers       map[uint64][]threadinfo.AddressRange
 	hasAllBuffers bool
+}
+
+// listMappedBuffers is [threadinfo.ListPinnedMappings] for the caller of read. It keeps the first result.
+func (read *directRead) listMappedBuffers() map[uint64][]threadinfo.AddressRange {
+	read.listing.Do(func() {
+		read.buffers, read.hasAllBuffers = threadinfo.ListPinnedMappings(read.threadID, read.requested.start, read.requested.end-read.requested.start)
+		close(read.listed)
+	})
+	return read.buffers
+}
+
+// waitForBuffers reports false if read is answered or deadline passes before its buffers are listed.
+func (read *directRead) waitForBuffers(deadline time.Time) bool {
+	select {
+	case <-read.listed:
+	case <-read.answered:
+	case <-time.After(time.Until(deadline)):
+	}
+	// The first select chooses at random once deadline has passed.
+	select {
+	case <-read.listed:
+		return true
+	default:
+		return false
+	}
 }
 
 type mappingDrop struct {
@@ -70,8 +100,10 @@ func (drop *mappingDrop) mayHaveDetached(threadID uint32, requestTime time.Time)
 }
 
 // beginDirectRead records a read until reply has been written.
-func (cache *mappingCache) beginDirectRead(reply *reply) {
-	reply.directRead = &directRead{threadID: reply.threadID, startTime: reply.startTime, answered: make(chan struct{}), listed: make(chan struct{})}
+func (cache *mappingCache) beginDirectRead(reply *reply, requested byteRange) {
+	reply.directRead = &directRead{
+		threadID: reply.threadID, startTime: reply.startTime, requested: requested, answered: make(chan struct{}), listed: make(chan struct{}),
+	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.pins.reads[reply.directRead] = struct{}{}
@@ -83,17 +115,17 @@ func (cache *mappingCache) endDirectRead(read *directRead) {
 	delete(cache.pins.reads, read)
 	cache.pins.replyTime = time.Now()
 	close(read.answered)
+	if len(read.lockReleases) > 0 {
+		go cache.releaseInodeLocks(read)
+	}
 }
 
 // notePageFault follows a fill, whose caller may be pinning a buffer page by page.
 // A drop that waits for the fill's pages continues after its reply, when that caller has pinned some.
-func (cache *mappingCache) notePageFault(reply *reply, inode client.Inode, mapping *mappingState, filled byteRange) {
+func (cache *mappingCache) notePageFault(reply *reply, inode client.Inode, mapping *mappingState) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	mapping.noteMapperLocked(reply.threadID)
-	if mapping.fileCount > 0 {
-		cache.pins.noteRefillLocked(inode, filled)
-	}
 	if lease := mapping.lease; lease != nil && mapping.dropCount > 0 && mapping.endLateDrop == nil {
 		drop := cache.addDropLocked(inode)
 		mapping.endLateDrop = func() { cache.endMappingDropLocked(drop, lease) }
@@ -108,11 +140,11 @@ func (cache *mappingCache) notePageFault(reply *reply, inode client.Inode, mappi
 // admitDirectRead is the last step before a successful reply.
 func (handler *handler) admitDirectRead() error {
 	cache, read := handler.cache.mappings, handler.reply.directRead
+	if err := cache.excludeWrites(handler.ctx, read); err != nil {
+		return err
+	}
 	if cache.admitWithoutCheck(read) {
 		return nil
-	}
-	if cache.hasDetachedPage(read, handler.prefix.Size) {
-		return errDetachedBuffer
 	}
 	buffers := read.listMappedBuffers()
 	var checked []*mappingDrop
@@ -129,21 +161,20 @@ func (handler *handler) admitDirectRead() error {
 		drop.checkTimes[read.threadID] = time.Now()
 		cache.mu.Unlock()
 		// An absent page shows a drop after any stall of the caller, unless another thread has faulted it in again.
-		if hasStores && (isRecent || threadinfo.HasAbsentPage(read.threadID, buffers[uint64(drop.inode)], handler.prefix.Size)) {
+		if hasStores && (isRecent || threadinfo.HasAbsentPage(read.threadID, buffers[uint64(drop.inode)])) {
 			return errDetachedBuffer
 		}
 	}
 	return nil
 }
 
-// admitWithoutCheck admits read, and reports that, if its thread is hidden or has had a read admitted since the last drop and write-back.
+// admitWithoutCheck admits read, and reports that, if its thread is hidden or has had a read admitted since the last drop.
 func (cache *mappingCache) admitWithoutCheck(read *directRead) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	checkTime, isChecked := cache.pins.checkTimes[read.threadID]
 	isChecked = isChecked && cache.pins.activeDropCount == 0 && !read.startTime.Before(checkTime)
-	hasRecentStores := len(cache.pins.drops) > 0 || time.Since(cache.pins.writeBackTime) < dropRetentionTime
-	read.isAdmitted = read.threadID == 0 || !hasRecentStores || isChecked
+	read.isAdmitted = read.threadID == 0 || len(cache.pins.drops) == 0 || isChecked
 	return read.isAdmitted
 }
 
@@ -170,11 +201,16 @@ func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[uint6
 // beginMappingDrop returns when every direct read is complete, or has yet to be admitted.
 func (cache *mappingCache) beginMappingDrop(lease *mappingLease) *mappingDrop {
 	inode, deadline := lease.pin.Inode(), time.Now().Add(maxReadWaitTime)
-	for _, read := range cache.listDirectReads(func(read *directRead) bool { return !read.isAdmitted }) {
+	reads := cache.listDirectReads(func(read *directRead) bool { return !read.isAdmitted })
+	for _, read := range reads {
+		go read.listMappedBuffers()
+	}
+	listingDeadline := time.Now().Add(addressSpaceTimeout)
+	for _, read := range reads {
 		if !lease.pin.IsValid() || time.Now().After(deadline) {
 			break
 		}
-		if read.waitForBuffers(deadline) && (!read.hasAllBuffers || read.buffers[uint64(inode)] != nil) {
+		if read.waitForBuffers(listingDeadline) && (!read.hasAllBuffers || read.buffers[uint64(inode)] != nil) {
 			wait.UntilClosed(read.answered, time.Until(deadline))
 		}
 	}

@@ -39,9 +39,12 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	read := handler.readDirect
 	if handler.prefix.IsPageRead() {
 		read = handler.fillPages
-		defer handler.cache.mappings.notePageFault(&handler.reply, handle.Inode(), &file.node.pages.mapping, newByteRange(input.Offset, len(buffer)))
+		defer handler.cache.mappings.notePageFault(&handler.reply, handle.Inode(), &file.node.pages.mapping)
 	} else {
-		handler.cache.mappings.beginDirectRead(&handler.reply)
+		handler.cache.mappings.beginDirectRead(&handler.reply, newByteRange(input.Offset, len(buffer)))
+		if err := handler.cache.mappings.excludeWrites(handler.ctx, handler.reply.directRead); err != nil {
+			return nil, getStatus(err)
+		}
 	}
 	finishTailRead := handler.cache.pages.beginTailRead(file, handle)
 	size, err := read(file, handle, buffer, input.Offset)
@@ -98,7 +101,7 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 		if lease, err = handler.acquirePageLease(file); err != nil {
 			return 0, err
 		}
-		handler.cache.pages.noteFill(file.node, writeLease, requested)
+		handler.cache.pages.noteFill(file.node, writeLease, requested, handler.reply.threadID)
 		startTime := time.Now()
 		if size, err = handle.ReadLatestAt(handler.ctx, buffer, int64(offset)); err != nil || handler.cache.pages.getRecallTime(file.node).Before(startTime) {
 			return size, err
@@ -174,8 +177,9 @@ func (cache *pageCache) mayLagRead(node *node, read byteRange) bool {
 	return node.pages.mayLagRead(read)
 }
 
-func (cache *pageCache) noteFill(node *node, writeLease *mappingLease, pages byteRange) {
+func (cache *pageCache) noteFill(node *node, writeLease *mappingLease, pages byteRange, threadID uint32) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
+	writeLease.noteRefillLocked(threadID, pages)
 	node.pages.noteFill(writeLease, pages)
 }

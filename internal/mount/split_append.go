@@ -134,9 +134,12 @@ func (handler *handler) getSplitSize(request *writeRequest) (callSize uint64, is
 	if limit := threadinfo.ReadFileSizeLimit(threadID); limit > request.offset {
 		callSize = min(callSize, limit-request.offset)
 	}
-	// On a full volume, each part must report ENOSPC itself.
-	mayNotFit := request.isDirect && handler.inodes.IsSpaceShort()
-	return callSize, partSize < callSize && callSize <= maxJoinedSize && !mayNotFit
+	if callSize <= partSize || callSize > maxJoinedSize {
+		return 0, false
+	}
+	// No FSYNC follows a direct write. If its call can end early, each part must be durable, or report ENOSPC, itself.
+	mayEndEarly := request.isDirect && (handler.inodes.IsSpaceShort() || request.isSynchronous && !request.call.HasReadableBuffers(threadID))
+	return callSize, !mayEndEarly
 }
 
 // joinAndWrite passes request to writeData, as one request with the other parts of its append.
@@ -148,6 +151,7 @@ func (handler *handler) joinAndWrite(file *openFile, handle *client.Handle, requ
 	}
 	// This caller holds the inode's lock, so the previous one has returned.
 	handler.finishSplitAppend(previous)
+	handler.cache.sizes.noteLockHolder(file.inode)
 	if request.isAppend && request.isDirect {
 		handler.cache.pages.waitForTailReader(file)
 	}
@@ -181,7 +185,6 @@ func (handler *handler) holdParts(file *openFile, handle *client.Handle, parts w
 	threadID := handler.reply.threadID
 	file.beginChange()
 	file.recordUnleasedChange()
-	handler.cache.sizes.noteLockHolder(file.inode)
 	// If the call ends here, its caller raises the size.
 	handler.admitExtension(file, parts.getBytes(), !parts.isDirect)
 	handler.splitAppends.add(&splitAppend{

@@ -50,7 +50,6 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 	case err != nil || len(data) == 0:
 	case isWriteBack:
 		err = handler.writeBack(file, handle, input.Offset, data)
-		handler.cache.mappings.waitForPinningReads(handle.Inode(), &file.node.pages.mapping, newByteRange(input.Offset, len(data)))
 	default:
 		call := readWriteCall(input.Pid)
 		err = handler.joinAndWrite(file, handle, writeRequest{
@@ -60,6 +59,8 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 			isDirect: input.WriteFlags&fuse.WRITE_LOCKOWNER != 0,
 			isAppend: isAppendRequest(input, call),
 			call:     call,
+			// RWF_DSYNC and RWF_SYNC arrive as O_DSYNC too.
+			isSynchronous: input.Flags&syscall.O_DSYNC != 0,
 		})
 		// RWF_DSYNC and RWF_SYNC arrive as O_DSYNC, and no FSYNC follows a direct write.
 		if err == nil && input.Flags&syscall.O_DSYNC != 0 && file.flags&syscall.O_DSYNC == 0 {
@@ -100,6 +101,7 @@ type writeRequest struct {
 	offset             uint64
 	data               []byte
 	isDirect, isAppend bool
+	isSynchronous      bool
 	call               threadinfo.SystemCall
 	// mayBePart is set if the call may be an unidentified append, which further requests can continue.
 	mayBePart bool

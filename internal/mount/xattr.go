@@ -98,6 +98,9 @@ func (handler *handler) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name
 }
 
 func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	if isSupervisorThread(header.Pid) {
+		handler.cache.mappings.keepInodeLock(handler.cache.getIdentity(header.NodeId))
+	}
 	return handler.changeXattr(name, func() error {
 		err := handler.inodes.RemoveXattr(handler.withCaller(header), handler.getInode(header.NodeId), name)
 		// The kernel removes capabilities for a write or a truncation, and would fail that if a commit had removed them first.

@@ -30,27 +30,36 @@ func ListThreads(threadIDs []uint32) (threads []uint32) {
 	return threads
 }
 
-// IsInForeignDirectRead reports whether a thread sleeps in a direct read into a shared mapping of inode,
-// from another file system than that of inode. Only a direct read pins its buffer.
-func IsInForeignDirectRead(threadID uint32, inode uint64) bool {
+// DirectRead is a read in progress that has pinned its buffers, which only a direct one does.
+type DirectRead struct {
+	threadID uint32
+	call     SystemCall
+	mountID  string
+}
+
+// PeekDirectRead returns nil unless a thread sleeps in a direct read. It never waits.
+func PeekDirectRead(threadID uint32) *DirectRead {
 	call, _ := PeekSystemCall(threadID)
 	if !call.IsKnown || !slices.Contains(readCalls, call.Number) {
-		return false
+		return nil
 	}
-	thread, err := openThread(threadID)
+	source, err := call.readDescriptor(threadID)
 	if err != nil {
-		return false
+		return nil
 	}
-	source, err := thread.FDInfo(fmt.Sprint(uint32(call.Arguments[0])))
-	if err != nil {
-		return false
-	}
-	// FOPEN_DIRECT_IO of another FUSE file system is no flag of the descriptor.
+	// FOPEN_DIRECT_IO of a FUSE file system is no flag of the descriptor.
 	if flags, _ := strconv.ParseUint(source.Flags, 8, 32); flags&unix.O_DIRECT == 0 && !strings.Contains(ReadStack(threadID), "fuse_direct") {
-		return false
+		return nil
 	}
-	mapped, _ := call.listMappedBuffers(threadID)
-	return len(mapped[inode]) > 0 && !isMountOfDevice(thread, source.MntID, mapped[inode][0].device)
+	return &DirectRead{threadID, call, source.MntID}
+}
+
+// IsForeignTo reports whether the read fills a shared mapping of inode, from another file system than that of inode.
+// It takes the lock of the thread's address space.
+func (read *DirectRead) IsForeignTo(inode uint64) bool {
+	mapped, _ := listMappedBuffers(read.threadID, read.call.listBuffers(read.threadID))
+	thread, err := openThread(read.threadID)
+	return len(mapped[inode]) > 0 && err == nil && !isMountOfDevice(thread, read.mountID, mapped[inode][0].device)
 }
 
 func isMountOfDevice(thread procfs.Proc, mountID string, device uint64) bool {

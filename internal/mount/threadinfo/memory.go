@@ -6,6 +6,8 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strconv"
+	"sync"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
@@ -15,8 +17,6 @@ import (
 const (
 	// maxVectorCount is UIO_MAXIOV.
 	maxVectorCount = 1024
-	// maxPageTableScanSize bounds the bytes of a call whose page table entries are cheaper to read than the list of mappings.
-	maxPageTableScanSize = 4 << 20
 	// pagePresentBit and pageFileBit are bits of an entry of /proc/PID/pagemap.
 	pagePresentBit, pageFileBit = 1 << 63, 1 << 61
 )
@@ -29,7 +29,7 @@ var pageSize = uint64(os.Getpagesize())
 // AddressRange is [start, end) of a thread's address space.
 type AddressRange struct {
 	start, end uint64
-	// device and fileOffset locate start in a mapped file. Only ListMappedBuffers sets them.
+	// device and fileOffset locate start in a mapped file. Only intersectArea sets them.
 	device, fileOffset uint64
 }
 
@@ -37,8 +37,6 @@ type AddressRange struct {
 func (addresses AddressRange) GetFileRange() (start, end uint64) {
 	return addresses.fileOffset, addresses.fileOffset + addresses.end - addresses.start
 }
-
-func (addresses AddressRange) isEmpty() bool { return addresses.start >= addresses.end }
 
 // listBuffers returns the addresses that a thread reads or writes, or nil if they are unknown.
 func (call SystemCall) listBuffers(threadID uint32) (buffers []AddressRange) {
@@ -83,21 +81,60 @@ func openThread(threadID uint32) (procfs.Proc, error) {
 	return proc.Proc(int(threadID))
 }
 
-// ListMappedBuffers returns the parts of a thread's buffers that /proc shows in shared writable mappings, by mapped inode.
-// isComplete is false if there may be others.
-func ListMappedBuffers(threadID uint32) (mapped map[uint64][]AddressRange, isComplete bool) {
+// ListPinnedMappings returns the buffers of a thread's READ request that /proc shows in shared writable mappings, by mapped inode.
+// The request is for size bytes at offset. isComplete is false if there may be others. It takes the lock of the thread's address space.
+func ListPinnedMappings(threadID uint32, offset, size uint64) (mapped map[uint64][]AddressRange, isComplete bool) {
 	if threadID == 0 {
 		return nil, false
 	}
-	return ReadSystemCall(threadID).listMappedBuffers(threadID)
-}
-
-func (call SystemCall) listMappedBuffers(threadID uint32) (mapped map[uint64][]AddressRange, isComplete bool) {
+	call := ReadSystemCall(threadID)
 	buffers := call.listBuffers(threadID)
+	if sumSizes(buffers) > size {
+		// The kernel pins the buffers of one request at a time.
+		buffers = clipBuffers(buffers, offset-min(offset, call.getReadOffset(threadID)), size)
+	}
 	isAnonymous := func(entry uint64) bool { return entry&(pagePresentBit|pageFileBit) == pagePresentBit }
-	if buffers != nil && sumSizes(buffers) <= maxPageTableScanSize && matchAllPages(threadID, buffers, maxPageTableScanSize, isAnonymous) {
+	if buffers != nil && matchAllPages(threadID, buffers, isAnonymous) {
 		return nil, true
 	}
+	return listMappedBuffers(threadID, buffers)
+}
+
+// getReadOffset returns the offset in the file at which a read has begun. The descriptor's position changes only when the call ends.
+func (call SystemCall) getReadOffset(threadID uint32) uint64 {
+	if call.Number != unix.SYS_READ && call.Number != unix.SYS_READV && int64(call.Arguments[3]) >= 0 {
+		return call.Arguments[3]
+	}
+	descriptor, err := call.readDescriptor(threadID)
+	if err != nil {
+		return 0
+	}
+	position, _ := strconv.ParseUint(descriptor.Pos, 10, 64)
+	return position
+}
+
+// readDescriptor describes the first argument of the call.
+func (call SystemCall) readDescriptor(threadID uint32) (*procfs.ProcFDInfo, error) {
+	thread, err := openThread(threadID)
+	if err != nil {
+		return nil, err
+	}
+	return thread.FDInfo(fmt.Sprint(uint32(call.Arguments[0])))
+}
+
+// clipBuffers returns the size bytes of buffers that follow the first skippedSize.
+func clipBuffers(buffers []AddressRange, skippedSize, size uint64) (clipped []AddressRange) {
+	for _, buffer := range buffers {
+		start := min(buffer.start+skippedSize, buffer.end)
+		end := min(start+size, buffer.end)
+		if skippedSize, size = skippedSize-(start-buffer.start), size-(end-start); start < end {
+			clipped = append(clipped, AddressRange{start: start, end: end})
+		}
+	}
+	return clipped
+}
+
+func listMappedBuffers(threadID uint32, buffers []AddressRange) (mapped map[uint64][]AddressRange, isComplete bool) {
 	thread, err := openThread(threadID)
 	if err != nil {
 		return nil, false
@@ -109,23 +146,23 @@ func (call SystemCall) listMappedBuffers(threadID uint32) (mapped map[uint64][]A
 	}
 	mapped = make(map[uint64][]AddressRange)
 	for _, area := range areas {
-		for _, buffer := range buffers {
-			start, end := max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr))
-			if start < end {
-				mapped[area.Inode] = append(mapped[area.Inode], AddressRange{start, end, area.Dev, uint64(area.Offset) + start - uint64(area.StartAddr)})
-			}
+		if parts := intersectArea(area, buffers); len(parts) > 0 {
+			mapped[area.Inode] = append(mapped[area.Inode], parts...)
 		}
 	}
 	return mapped, buffers != nil
 }
 
-// HasAbsentPage reports whether the page table of a thread lacks any of the first size bytes of buffers. Later ones are not pinned yet.
-func HasAbsentPage(threadID uint32, buffers []AddressRange, size uint32) bool {
-	return len(buffers) > 0 && !matchAllPages(threadID, buffers, uint64(size), func(entry uint64) bool { return entry&pagePresentBit != 0 })
+// HasAbsentPage reports whether the page table of a thread lacks a page of buffers. It reports false if /proc does not show that table.
+func HasAbsentPage(threadID uint32, buffers []AddressRange) bool {
+	return hasPageTables() && !matchAllPages(threadID, buffers, func(entry uint64) bool { return entry&pagePresentBit != 0 })
 }
 
-// matchAllPages reports whether isMatch accepts the page table entry of each of the first remainingSize bytes of buffers.
-func matchAllPages(threadID uint32, buffers []AddressRange, remainingSize uint64, isMatch func(entry uint64) bool) bool {
+// hasPageTables reports whether the kernel has CONFIG_PROC_PAGE_MONITOR.
+var hasPageTables = sync.OnceValue(func() bool { return unix.Access("/proc/self/pagemap", unix.F_OK) == nil })
+
+// matchAllPages reports whether isMatch accepts the page table entry of each page of buffers.
+func matchAllPages(threadID uint32, buffers []AddressRange, isMatch func(entry uint64) bool) bool {
 	const entrySize = 8
 	table, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", threadID))
 	if err != nil {
@@ -133,10 +170,9 @@ func matchAllPages(threadID uint32, buffers []AddressRange, remainingSize uint64
 	}
 	defer table.Close()
 	for _, buffer := range buffers {
-		if buffer.end = min(buffer.end, buffer.start+remainingSize); buffer.isEmpty() {
+		if buffer.start == buffer.end {
 			continue
 		}
-		remainingSize -= buffer.end - buffer.start
 		firstPage, endPage := buffer.start/pageSize, (buffer.end+pageSize-1)/pageSize
 		entries := make([]byte, (endPage-firstPage)*entrySize)
 		_, _ = table.ReadAt(entries, int64(firstPage*entrySize)) // An unread entry counts as absent.
@@ -147,4 +183,34 @@ func matchAllPages(threadID uint32, buffers []AddressRange, remainingSize uint64
 		}
 	}
 	return true
+}
+
+// HasReadableBuffers reports whether the kernel can read all buffers of a thread's call. It takes the lock of the thread's address space.
+func (call SystemCall) HasReadableBuffers(threadID uint32) bool {
+	thread, err := openThread(threadID)
+	if err != nil {
+		return false
+	}
+	areas, _ := thread.ProcMaps() // Without them no byte counts as readable.
+	buffers := call.listBuffers(threadID)
+	var anonymous, fileBacked []AddressRange
+	for _, area := range areas {
+		if parts := intersectArea(area, buffers); area.Perms.Read && area.Inode == 0 {
+			anonymous = append(anonymous, parts...)
+		} else if area.Perms.Read {
+			fileBacked = append(fileBacked, parts...)
+		}
+	}
+	// An absent page of a file can lie beyond its end.
+	return sumSizes(anonymous)+sumSizes(fileBacked) == sumSizes(buffers) && !HasAbsentPage(threadID, fileBacked)
+}
+
+// intersectArea returns the parts of buffers that lie in area.
+func intersectArea(area *procfs.ProcMap, buffers []AddressRange) (parts []AddressRange) {
+	for _, buffer := range buffers {
+		if start, end := max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr)); start < end {
+			parts = append(parts, AddressRange{start, end, area.Dev, uint64(area.Offset) + start - uint64(area.StartAddr)})
+		}
+	}
+	return parts
 }
