@@ -115,6 +115,8 @@ func (cache *sizeCache) noteTruncation(inode client.Inode, size uint64) {
 	defer cache.mu.Unlock()
 	node.notePendingExtensionLocked(size)
 	node.pages.knownSize, node.pages.hasKnownSize, node.size.rollback.lowestSize = size, true, size
+	// The caller holds the inode's lock, so no append continues.
+	node.size.rollback.partEnd = 0
 	// The kernel drops the pages if the size changes, and an extension makes the padding a real hole.
 	node.size.padding = padding{}
 }

@@ -155,7 +155,13 @@ func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAt
 	if err := handler.inodes.RecallWriters(handler.ctx, handler.aliases.GetInode(inode)); err != nil {
 		return err
 	}
-	switch attributes, err := handler.getAttributes(handler.ctx, inode); {
+	attributes, err := handler.getAttributes(handler.ctx, inode)
+	if err == nil && attributes.Size == input.Size && !isIdentified {
+		// A real ftruncate sets the mtime, and that change fences the earlier ones of a paused mount.
+		change := client.AttributeChange{ModifyTime: new(time.Now()), IsBufferable: true}
+		attributes, err = handler.inodes.SetAttributes(handler.ctx, handler.aliases.GetInode(inode), change)
+	}
+	switch {
 	case err != nil:
 		return err
 	case attributes.Size == input.Size:
