@@ -37,8 +37,8 @@ target needs an alias. `open(O_CREAT)` holds the directory's lock as a rename do
 once. So the retry needs one fact from the first attempt. That is now one name hash per node (`SettledNameHash`), instead of a slot per name with
 sequences, link stamps and background checks. The slot per node stays, because collection asks which inodes the kernel holds.
 
-What this loses, with the flag only: a mount on a hard-linked file is detached more often (`hidden_caller_detaches_mount_on_hard_link` failed again
-before it was deleted), and a call that loses two races gets `ESTALE`.
+What this loses, with the flag only: a mount on a hard-linked file is detached more often (`hidden_caller_detaches_mount_on_hard_link` passed on version 3
+and fails now), and a call that loses two races gets `ESTALE`.
 
 ## Asynchronous writes
 
@@ -65,6 +65,8 @@ missed every write-only descriptor. Raises are now compared by time with the las
 
 The kernel's stack replaces the probes. `ftruncate` and `IORING_OP_FTRUNCATE` pass `fuse_setattr`, and the rollback in `fuse_direct_IO` does not.
 So asynchronous truncations keep working. Without a stack, a request for the kernel's size is served only if the file has that size.
+It then commits nothing and so fences nobody, which breaks promise 9 with the flag: `hidden_ftruncate_does_not_fence_paused_writer` passed on version 3
+and fails now. A commit under a hold of the exclusive lease should fix it, and was not tried. It must not be a truncation to 0, which ends a mark of lost writes.
 
 ## What Linux decides
 
