@@ -27,9 +27,9 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	timeout := 100 * time.Second
-	if os.Args[2] == "publish" {
-		timeout = 25 * time.Second
+	timeout, err := time.ParseDuration(os.Getenv("CALL_TIMEOUT"))
+	if err != nil {
+		log.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
@@ -58,14 +58,14 @@ func main() {
 
 
 @contextlib.contextmanager
-def run_driver(cluster: DevCluster) -> Iterator[Callable[..., subprocess.CompletedProcess[str]]]:
+def run_driver(cluster: DevCluster, call_timeout: str = "25s") -> Iterator[Callable[..., subprocess.CompletedProcess[str]]]:
     """Starts `kivo csi`, and yields a function that runs the CSI client with the given arguments."""
     client = build_go_program(cluster, CSI_CLIENT_SOURCE)
     endpoint = f"unix://{cluster.scratch}/csi.sock"
     config = cluster.directory / "clients" / "east" / "client.yaml"
     driver = subprocess.Popen([KIVO, "csi", "--config", config, "--endpoint", endpoint, "--node-id", "worker", "--log-level", "error"])
     try:
-        yield functools.partial(cluster.run_command, client, endpoint)
+        yield functools.partial(cluster.run_command, "env", f"CALL_TIMEOUT={call_timeout}", client, endpoint)
     finally:
         driver.kill()
         driver.wait()

@@ -23,7 +23,8 @@ func TestContentCoherence(t *testing.T) {
 		cluster.runInDirectory(t, "same_size_overwrite", testSameSizeOverwrite)
 		cluster.runInDirectory(t, "size_change", testSizeChange)
 		cluster.runInDirectory(t, "overlapping_opens", testOverlappingOpens)
-		cluster.runInDirectory(t, "followers", testFollowers)
+		cluster.runInDirectory(t, "followers", func(t *testing.T, cluster *testCluster) { testFollowers(t, cluster, 0) })
+		cluster.runInDirectory(t, "cached_followers", func(t *testing.T, cluster *testCluster) { testFollowers(t, cluster, 1) })
 		cluster.runInDirectory(t, "routine_signals", testRoutineSignals)
 	})
 }
@@ -125,10 +126,15 @@ func formatRecord(writer, sequence int) []byte {
 	return fmt.Appendf(nil, "%d %d %s\n", writer, sequence, strings.Repeat("x", (writer*1009+sequence*733)%6000))
 }
 
-func testFollowers(t *testing.T, cluster *testCluster) {
+// The log starts with savedCount records of each writer. From Linux 6.6, only the followers of a nonempty one use the page cache.
+func testFollowers(t *testing.T, cluster *testCluster, savedCount int) {
 	const recordCount = 60
 	directories := []string{cluster.east, cluster.west, cluster.europe}
-	writeFile(t, cluster.east+"/log", nil)
+	var saved []byte
+	for index := range savedCount * len(directories) {
+		saved = append(saved, formatRecord(index%len(directories), index/len(directories))...)
+	}
+	writeFile(t, cluster.east+"/log", saved)
 	waitUntilCached(t, cluster, cluster.west+"/log")
 	var group sync.WaitGroup
 	for _, directory := range append(directories, cluster.west) {
@@ -138,7 +144,7 @@ func testFollowers(t *testing.T, cluster *testCluster) {
 	for writer, directory := range directories {
 		appender := openFile(t, directory+"/log", os.O_WRONLY|os.O_APPEND)
 		group.Go(func() {
-			for sequence := range recordCount {
+			for sequence := savedCount; sequence < recordCount; sequence++ {
 				_, err := appender.Write(formatRecord(writer, sequence))
 				if sequence%3 != 0 {
 					err = errors.Join(err, appender.Sync())

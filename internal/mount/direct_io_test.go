@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -24,18 +25,29 @@ func canMapDirectFiles(t *testing.T, cluster *testCluster) bool {
 }
 
 // readPages runs read, which starts at offset in a file that has no zero byte and whose size is changing. It repeats a call that shows
-// the limit of the page cache in docs/semantics.md: a thread of this process was preempted during the call, and all zeros lie in one page.
+// the limit of the page cache in docs/semantics.md: the calling thread was preempted during the call, and the zeros are one page's padding.
 func readPages(offset int, read func() ([]byte, error)) ([]byte, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	for {
 		var before, after unix.Rusage
-		beforeErr := unix.Getrusage(unix.RUSAGE_SELF, &before)
+		beforeErr := unix.Getrusage(unix.RUSAGE_THREAD, &before)
 		data, err := read()
-		err = cmp.Or(beforeErr, unix.Getrusage(unix.RUSAGE_SELF, &after), err)
-		first, last := bytes.IndexByte(data, 0), bytes.LastIndexByte(data, 0)
-		if first < 0 || after.Nivcsw == before.Nivcsw || (offset+first)/testPageSize != (offset+last)/testPageSize {
+		err = cmp.Or(beforeErr, unix.Getrusage(unix.RUSAGE_THREAD, &after), err)
+		if after.Nivcsw == before.Nivcsw || !hasOnlyPadding(offset, data) {
 			return data, err
 		}
 	}
+}
+
+// hasOnlyPadding reports whether data, which starts at offset, has zeros, and they form one run to the end of a page or of data.
+func hasOnlyPadding(offset int, data []byte) bool {
+	start := bytes.IndexByte(data, 0)
+	if start < 0 {
+		return false
+	}
+	end := min(len(data), start+testPageSize-(offset+start)%testPageSize)
+	return len(bytes.TrimLeft(data[start:end], "\x00")) == 0 && bytes.IndexByte(data[end:], 0) < 0
 }
 
 func TestOnlyResizedFilesBypassThePageCache(t *testing.T) {

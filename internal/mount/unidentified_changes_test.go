@@ -47,7 +47,9 @@ func TestUnidentifiedWritesOfRing(t *testing.T) {
 }
 
 func TestUnidentifiedWritesOfHiddenCallers(t *testing.T) {
-	runOnCluster(t, func(cluster *testCluster) { runUnidentifiedWrites(t, cluster.hideWesternCallers(t), writeWithSystemCall) })
+	runOnCluster(t, func(cluster *testCluster) {
+		runUnidentifiedWrites(t, cluster.hideWesternCallers(t), writeWithSystemCall)
+	})
 }
 
 // runUnidentifiedWrites runs each test for one kind of write whose flags the western daemon cannot read.

@@ -47,7 +47,7 @@ type NodeConfig struct {
 	ChecksumInterval time.Duration
 	// Wake, if set, is called on the proposer's goroutine when a Handle has proposals for the next Advance.
 	Wake func()
-	// IsEarlyCommitDisabled lets a benchmark measure what early commit gains: see journal/early-commit.md.
+	// IsEarlyCommitDisabled lets a benchmark measure what early commit gains: see journal/hub-led-logs.md.
 	IsEarlyCommitDisabled bool
 }
 

@@ -31,7 +31,7 @@ func mayReportEarlierLoss(run *history.History, o *operation) bool {
 }
 
 // mayRefuseUnsavedFile reports whether o is the refused open of a new file, whose write a fault has made
-// fail on that mount, and that no mount had saved when o started.
+// fail on that mount, and that no mount had saved when o started. An fsync that reports the loss ends that excuse.
 func mayRefuseUnsavedFile(run *history.History, o *operation) bool {
 	if !o.IsRefusedRead() || !slices.Contains([]history.Workload{history.Save, history.Edits, history.Append}, o.Workload) {
 		return false
@@ -39,7 +39,8 @@ func mayRefuseUnsavedFile(run *history.History, o *operation) bool {
 	writes := filterOperations(run.Operations, func(write *operation) bool { return write.Kind == history.Write && isSameFile(write, o) })
 	return !slices.ContainsFunc(writes, func(write *operation) bool { return write.IsSuccessful() && write.Precedes(o) }) &&
 		slices.ContainsFunc(writes, func(lost *operation) bool {
-			return lost.Mount == o.Mount && lost.Start < o.End && !strings.HasPrefix(lost.Error, "open ") && isExcusedFailure(run, lost)
+			return lost.Mount == o.Mount && lost.Start < o.End && !strings.HasPrefix(lost.Error, "open ") &&
+				isExcusedFailure(run, lost) && !isReportedByFsync(run, lost, o)
 		})
 }
 

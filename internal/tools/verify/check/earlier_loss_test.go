@@ -117,13 +117,17 @@ func TestOnlyTheMountThatLostAnUnsavedFileMayRefuseIt(t *testing.T) {
 		adjust    func(lost, save, read *operation)
 		isExcused bool
 	}{
-		"never saved":             {func(_, _, _ *operation) {}, true},
-		"saved after the read":    {func(_, save, read *operation) { save.Key, save.End = read.Key, read.End }, true},
-		"saved by another mount":  {func(_, save, read *operation) { save.Key = read.Key }, false},
-		"read on another mount":   {func(_, _, read *operation) { read.Mount = "west-0" }, false},
-		"read of another file":    {func(_, _, read *operation) { read.Key = "third" }, false},
-		"failure after the open":  {func(_, _, read *operation) { read.Error = "read path: input/output error" }, false},
-		"no accepted write":       {func(lost, _, _ *operation) { lost.Error = "open path: input/output error" }, false},
+		"never saved":            {func(_, _, _ *operation) {}, true},
+		"saved after the read":   {func(_, save, read *operation) { save.Key, save.End = read.Key, read.End }, true},
+		"saved by another mount": {func(_, save, read *operation) { save.Key = read.Key }, false},
+		"read on another mount":  {func(_, _, read *operation) { read.Mount = "west-0" }, false},
+		"read of another file":   {func(_, _, read *operation) { read.Key = "third" }, false},
+		"failure after the open": {func(_, _, read *operation) { read.Error = "read path: input/output error" }, false},
+		"no accepted write":      {func(lost, _, _ *operation) { lost.Error = "open path: input/output error" }, false},
+		"loss reported by a later fsync": {func(lost, sync, _ *operation) {
+			sync.Mount, sync.Key, sync.Method = lost.Mount, lost.Key, history.MethodFsync
+			sync.Outcome, sync.Error = history.Failed, "sync path: input/output error"
+		}, false},
 		"file with initial bytes": {func(lost, _, read *operation) { lost.Workload, read.Workload = history.Overwrite, history.Overwrite }, false},
 	} {
 		newOperation := func(start time.Duration, kind history.Kind, failure string) *operation {
