@@ -1,5 +1,8 @@
 # Added nodes destroyed a restored cluster that was running
 
+**Since.** A restore is [declared](declared-restores.md) in version 4, and only an operator abandons a node. The tests of automatic
+abandonment were deleted or rewritten.
+
 - **Found by** an independent test of the operator's procedures.
 - **Symptom.** Nodes that were added after the backup started beside the restored, healthy cluster, whose `cluster.yaml` listed them. All restored nodes discarded their replicas, and later saves were lost.
 - **Cause.** Two conflicting peers in two regions counted as proof that a disk is old, even before the peers with which it was running had answered.

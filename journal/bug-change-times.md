@@ -1,5 +1,8 @@
 # Change times
 
+**Since.** `backup_during_commit_skips_saved_write` demanded more than any promise, and was deleted. The behavior is a
+[limit](../docs/semantics.md#where-the-promises-stop).
+
 Independent tests of programs, leases and the mount found four ways in which ctime or a mode lagged.
 
 | Symptom | Cause | Fix | Script |

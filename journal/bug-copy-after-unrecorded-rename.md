@@ -1,5 +1,8 @@
 # A copy published an incomplete file after a rename that left no record
 
+**Since.** The [rule of the first save](first-save-rule.md) replaced this mechanism in version 4, and the tests that asserted it were
+deleted.
+
 - **Found by** an independent test of clients, and the last row by `kivo verify` under all faults (48 `availability` violations in 5 minutes; the cause is inferred from the code).
 - **Symptom.** PHP and `shutil.move` replaced a saved file by an empty one, and reported success. Their copy was refused only after the cluster had failed the `rename` with `EIO`.
 

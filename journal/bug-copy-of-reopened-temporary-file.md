@@ -1,5 +1,8 @@
 # PHP copied an incomplete `tempnam` file between bind mounts
 
+**Since.** The [rule of the first save](first-save-rule.md) replaced this mechanism in version 4, and the tests that asserted it were
+deleted.
+
 - **Found by** an independent test of the fixes of lost writes.
 - **Symptom.** The daemon died during the `close` of `file_put_contents`, whose error PHP ignores. `rename` then replaced a saved file by an empty one, and returned success.
 - **Cause.** The [creator](bug-copy-after-unrecorded-rename.md) was recorded only for the descriptor that `tempnam` closes at once.

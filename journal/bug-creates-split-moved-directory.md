@@ -1,5 +1,8 @@
 # Creates in its new parent gave a moved directory a second node
 
+**Since.** Version 4 [refuses](hidden-callers.md) hidden callers and mounts without capabilities by default, and their scripts named here
+were deleted.
+
 - Found by: an independent test of the fixes for renames.
 - Symptom: `getcwd` in the moved directory failed with `ENOENT`, opening it failed with `ESTALE` while it was locked, and its new path
   bypassed the mounts below it. 4f320e9 granted a second `flock` instead of the `ESTALE`.

@@ -25,5 +25,5 @@ Two attempts failed, and neither was committed. These are three consecutive save
 | Build | `open` | `write` | `close` | Why it is rejected |
 |---|---|---|---|---|
 | Unchanged | 22-25 s | 12 s | 8 s | |
-| A write keeps a lease that expired during its registration | 22-25 s | 8 s | 8 s | It is still too slow, and fails `TestPinUsesNoLeaseThatExpiredDuringItsRegistration`. |
+| A write keeps a lease that expired during its registration | 22-25 s | 8 s | 8 s | It is still too slow, and fails `TestPinUsesNoLeaseThatExpiredDuringTheCommitOfItsFence`. |
 | A lease term of 6 s | 8-14 s | 0-8 s | 8 s | The first save still took 30.4 s. By reasoning, it doubles each wait for a silent holder, and breaks the 3 s of promise 4. |

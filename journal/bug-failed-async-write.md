@@ -1,5 +1,8 @@
 # A failed asynchronous write truncated the file
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 An independent test of the mount found that a failed io_uring or AIO write deleted other mounts' appends. A second one found that the first
 fix missed io_uring after a daemon restart or `O_TRUNC`, and refused a hidden caller's `ftruncate` after `ENOSPC`.
 

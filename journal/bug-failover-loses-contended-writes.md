@@ -16,7 +16,7 @@ still sent heartbeats to the replica that it had left, so no expiry came.
 | After a move to another replica, a pinned lease took no more changes. A write waited for the next lease, that lease for the pin, and the pin's write-back for the write. Only the expiry ended the cycle, and gave the file to another mount. | A move ends no write lease. A pinned one takes changes for as long as its replica cannot have revoked it. | `TestPinThatWaitsForAWriteSurvivesAMove`, `TestPinThatWaitsForAWriteSurvivesAReturnToItsReplica` |
 | The write then exchanged its new lease for the expired pinned one, and was fenced. The inode kept only its highest token, so the new one would have hidden the other mount's change from the stale pages. | The inode also keeps the highest token of any other session, and the exchange is deleted. | `TestExpiredPinNeitherLosesNorBlocksLaterWrites`, `TestLaterWriteHidesNoChangeFromAnExpiredPin` |
 | An append behind a commit with unconfirmed chunks waited for that commit's answer. The answer waits for the dead region's expiry, which passes the lease on. | Chunks that were stored before recovery could begin cannot be rolled back, so nothing waits for that answer. | `TestAppendBehindAnUnansweredUploadSurvivesAFailover` |
-| A new pin used a lease that had expired during its registration. So could a truncation that had spent its attempts on recalled leases. | Both take another lease. | `TestPinUsesNoLeaseThatExpiredDuringItsRegistration` |
+| A new pin used a lease that had expired during its registration. So could a truncation that had spent its attempts on recalled leases. | Both take another lease. | `TestPinUsesNoLeaseThatExpiredDuringTheCommitOfItsFence` |
 
 Version 2 has the first two in its code, and passed the script. It is inferred that it pins less often: holds around changes of size came later.
 

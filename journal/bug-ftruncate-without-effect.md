@@ -1,5 +1,8 @@
 # A hidden caller's `ftruncate` succeeded without effect
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 **Found by** an independent test of the fixes of pages and sizes.
 
 **How it showed.** After `fallocate` and another mount's unsaved append or truncation, `ftruncate` to the preallocated size returned 0, and that earlier change survived in 6 of 6 files.

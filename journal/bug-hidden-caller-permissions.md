@@ -1,5 +1,8 @@
 # Callers that /proc hides, and creates, escaped the checks at the commit
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 - Found by: an independent test of the mount (`chmod`), and the list of documented limits (the rest).
 - Symptom: `chmod g+w` from outside the daemon's PID namespace dropped a directory's set-group-ID bit. User 0 without capabilities changed
   another user's file through a descriptor. A directory got a new name after a `chmod` that forbade it had returned.

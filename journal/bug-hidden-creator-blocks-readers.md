@@ -1,4 +1,7 @@
-# A hidden creator's loss keeps other hidden callers from reading (open)
+# A hidden creator's loss keeps other hidden callers from reading
+
+**Since.** The [rule of the first save](first-save-rule.md) replaced this mechanism in version 4, and the tests that asserted it were
+deleted.
 
 - **Found by** an independent test of the fixes of lost writes.
 - **Symptom.** A caller outside the daemon's PID namespace creates a file with `O_EXCL` and loses a write. Although nothing was renamed, every such caller's `open` of it for reading

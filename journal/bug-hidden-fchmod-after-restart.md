@@ -1,5 +1,8 @@
 # A hidden fchmod dropped the set-group-ID bit after a restart of the daemon
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 - Found by: an independent test of the clients. 4f320e9 keeps the bit.
 - Symptom: `fchmod(02770)` on a descriptor from before the restart succeeds and stores 0770, if the inode's group is a supplementary group of the caller.
   With `--idmap`, the owner's `fchmod` and `fchown` were seen once to fail with `EPERM`.

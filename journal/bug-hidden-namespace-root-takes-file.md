@@ -1,5 +1,8 @@
 # A hidden root of a user namespace took a file of the real root
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 - Found by: an independent test of the fixes to names and permissions.
 - Symptom: a container had a directory or a write-only file open, and another mount gave it to user 0. The container's `fchown` took it back.
 - Cause: the kernel granted `CAP_CHOWN` against its outdated copy of the owner, and the daemon exempted the inode from the shards' check.

@@ -1,5 +1,8 @@
 # A hidden caller's `open` failed with ESTALE in a busy directory (narrowed)
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 - Found by: repeated runs of `TestReusedNamesOfInvisibleCallers`, of which about 1 in 100 failed.
 - Symptom: `open` or `chmod` by path gave `ESTALE`, without effect, while other mounts kept renaming files onto that name.
 - Cause: a lookup that [may be the target of a rename](bug-rename-winners.md) gets a single-use node, and an `open` of that spends the kernel's only retry.

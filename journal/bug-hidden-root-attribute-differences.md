@@ -1,4 +1,7 @@
-# Three attribute changes of a hidden root differ from ext4 (open)
+# Three attribute changes of a hidden root differ from ext4
+
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
 
 - **Found by** an independent test of the clients, with `kivo verify compare` from another PID namespace.
 - **Cause.** In each case two calls that need different answers send the same request, and only `/proc` tells them apart.

@@ -1,5 +1,8 @@
 # A root that /proc hides failed beside other mounts' changes
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 - Found by: an independent test of the clients. Both bugs came from earlier fixes.
 - Symptom: two containers ran `chown -R` on one tree, and one got `EPERM`. `open(O_CREAT)` of a contended lock file failed with `ESTALE`, 1 time in 96.
 - Cause: ownership explained the kernel's check, so the shards took the caller for one without capabilities. A create that loses to a file

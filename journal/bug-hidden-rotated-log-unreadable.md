@@ -1,4 +1,7 @@
-# No hidden caller could read a rotated log after a lost append (open)
+# No hidden caller could read a rotated log after a lost append
+
+**Since.** The [rule of the first save](first-save-rule.md) replaced this mechanism in version 4, and the tests that asserted it were
+deleted.
 
 - **Found by** an independent test of the clients.
 - **Symptom.** One process created an empty log with `O_EXCL`. Another appended to it, and lost a record in a daemon restart. Every hidden `cat` then got `EIO`. Version 2 had no such error.

@@ -1,5 +1,8 @@
 # A large append discarded a paused mount's appends
 
+**Since.** The daemon [joins the parts](split-appends.md) in version 4, and takes no pin. The test is now
+`TestMappingAfterHoldFencesEarlierLeases`.
+
 - **Found by** an independent test of the [fence of late changes](bug-mapped-store-undoes-late-change.md), which caused it.
 - **Symptom.** A mount with a buffered append paused for 4 s, and another appended 2 MiB in one call. The first one's `fsync` failed with `EIO`, although both had only appended.
 - **Cause.** An append of several requests pins the exclusive lease, and every pin registered as if it had mapped pages.

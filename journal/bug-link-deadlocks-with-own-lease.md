@@ -1,5 +1,7 @@
 # A link waited for the write lease that it held
 
+**Since.** Registration was [removed](writer-registration-removed.md) in version 4, with the tests that asserted it.
+
 - **Found by** an independent test of the fixes of writes.
 - **Symptom.** One mount had a file open `O_RDWR` and linked it, while a mount in another region linked or renamed it. All calls on the file hung for good, without a fault.
 - **Cause.** The reply to `LINK` can lower the kernel's size, so the daemon held the file's write lease through any recall, from before the transaction.

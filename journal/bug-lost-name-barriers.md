@@ -1,5 +1,8 @@
 # A hidden caller's exclusive create detached a nested mount
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 - Found by: an independent test of the [fix of racing renames](bug-rename-winners.md), which caused it.
 - Symptom: after a restart of the daemon, `open(O_EXCL)` of a hard-linked file removed the bind mount on it. So did `mkdir` of a directory that
   another mount had moved, and, without a restart, `O_EXCL` after another mount had removed the second link.

@@ -1,5 +1,7 @@
 # Two readers of a mapping livelocked
 
+**Since.** Registration was [removed](writer-registration-removed.md) in version 4, with the tests that asserted it.
+
 An independent test of the core found that two mounts which had a file open `O_RDWR` never completed a copy of two mapped pages.
 
 - **Cause.** The registration of a writer put a round trip between a lease's grant and its first fill, so the recall always came first. Each lease then served one `READ`,

@@ -1,5 +1,8 @@
 # A mapped page undid a change that committed after its lease
 
+**Since.** Registration was [removed](writer-registration-removed.md) in version 4. Only a pin commits a fence, and the script that was
+expected to fail passes.
+
 - **Found by** an independent test of leases, as an untried lead from the [attempt at many writers](bug-many-writers-of-one-file.md). The lead named only unbuffered changes.
 - **Symptom.** A mount is cut off for 4 s during a `write`, a `truncate` or a hole punch. Another mount stores to a mapping of the same page meanwhile.
   Every call succeeds, including `fsync` and `msync`, and the first mount's change is gone. It showed in 3 of 3 runs, one of them on a full volume, and in the one run of version 2.

@@ -1,5 +1,8 @@
 # `mkdir` of a moved directory failed with ESTALE
 
+**Since.** Version 4 [refuses](hidden-callers.md) hidden callers and mounts without capabilities by default, and their scripts named here
+were deleted.
+
 - Found by: an independent test of histories.
 - Symptom: after another mount had moved an open directory, `mkdir` of its new path gave `ESTALE` instead of `EEXIST` in 8 of about 600 calls, beside unrelated renames. 4f320e9 did not.
 - Cause: the [fix for moved directories](bug-moved-directory.md) lets the kernel try to move the node, and counts on a retry if that fails.

@@ -1,4 +1,7 @@
-# A dead host's synced file cannot be renamed if it was read there (open)
+# A dead host's synced file cannot be renamed if it was read there
+
+**Since.** Registration was [removed](writer-registration-removed.md) in version 4. Only a pin commits a fence, and the script that was
+expected to fail passes.
 
 - **Found by** an independent test of the fixes of lost writes.
 - **Symptom.** A program keeps a file open with `O_RDWR` after `fsync`, and `cat` reads it on that mount. The mount is cut off for good. `rename` of the file fails with `EIO` elsewhere, although nothing was lost.

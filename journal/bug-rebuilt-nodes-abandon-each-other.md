@@ -1,5 +1,8 @@
 # A rebuilt node made another discard its current replicas
 
+**Since.** A restore is [declared](declared-restores.md) in version 4, and only an operator abandons a node. The tests of automatic
+abandonment were deleted or rewritten.
+
 - **Found by** an independent test of the operator's procedures.
 - **Symptom.** Two nodes of a region returned after `kivo node trust-disk`, and the first was cut off while the second rebuilt. When the partition ended, the second discarded its replicas again.
   With another region's node down, two shards had no quorum; with its disk lost, their files were lost.

@@ -1,5 +1,8 @@
 # A refused directory rename made a file unreadable for a minute
 
+**Since.** The [rule of the first save](first-save-rule.md) replaced this mechanism in version 4, and the tests that asserted it were
+deleted.
+
 **Found by** `kivo verify` under all faults: 11 `availability` violations in 1.35 million operations.
 
 **How it showed.** A mount lost a write with its session. A process's rename of a directory above the file reported that loss. Every `open` of the file by that process then failed for 60 s, although it was saved again meanwhile.

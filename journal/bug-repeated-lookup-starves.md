@@ -1,5 +1,8 @@
 # A hidden caller's lookup starved on a name that kept changing
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 - **Found by** an independent test of the [fix for outdated aliases](bug-hidden-open-loses-two-races.md), which caused it.
 - **Symptom.** While three mounts kept replacing a name, an `open` of it blocked for all 20 s, and so did `stat` of other names in its directory.
 - **Cause.** The lookup started again whenever the name had changed during its probes.

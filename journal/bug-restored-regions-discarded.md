@@ -1,5 +1,8 @@
 # One unrestored node destroyed a restored cluster
 
+**Since.** A restore is [declared](declared-restores.md) in version 4, and only an operator abandons a node. The tests of automatic
+abandonment were deleted or rewritten.
+
 - **Found by** independent tests of the operator's procedures.
 - **Symptom.** After a restore, a node that had kept its disk, or was added after the backup, answered. The restored nodes discarded all replicas, and no quorum formed again.
 - **Cause.** One peer's answer sufficed to discard a disk, although rebuilding needs two intact regions.

@@ -1,5 +1,8 @@
 # A process inherited the refused renames of an earlier one with its ID
 
+**Since.** The [rule of the first save](first-save-rule.md) replaced this mechanism in version 4, and the tests that asserted it were
+deleted.
+
 - Found by: an independent review of the fixes to lost writes. It was not reproduced on a mount.
 - Symptom (inferred): after a refused rename of a directory, a later process with the same ID got `EIO` for a minute when it opened an incomplete file below it.
 - Cause: those records have no expiry until the first open, because the copy of a tree can take any time, and they named only the process ID.

@@ -1,5 +1,8 @@
 # A node that rebuilt by itself after a restore accepts the discarded history
 
+**Since.** A restore is [declared](declared-restores.md) in version 4, and only an operator abandons a node. The tests of automatic
+abandonment were deleted or rewritten.
+
 - **Found by** an independent test of the fixes for restores.
 - **Symptom.** Two regions were restored, and the third rebuilt by itself. Nodes that were added after the backup started while one restored node was down.
   The other restored node discarded its replicas, the control log had no leader, and a file that was saved after the restore gave `EIO`.

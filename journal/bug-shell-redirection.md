@@ -1,4 +1,7 @@
-# A shell's redirection hides a loss (open)
+# A shell's redirection hides a loss
+
+**Since.** The script demanded more than any promise, and was deleted. The behavior is a
+[limit](../docs/semantics.md#where-the-promises-stop).
 
 - **Found by** a review of the documented limits.
 - **Symptom.** The daemon is killed between the write and the close of `{ echo new; ...; } >file`. The shell exits with 0, and the file is empty.

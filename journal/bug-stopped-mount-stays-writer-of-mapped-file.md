@@ -1,5 +1,7 @@
 # A mount that stopped cleanly stayed a writer of its mapped files
 
+**Since.** Registration was [removed](writer-registration-removed.md) in version 4, with the tests that asserted it.
+
 - Found by: an independent test of the fixes to lost writes.
 - Symptom: after SIGTERM to a mount, another mount's `rename` of a file that was still mapped there failed with `EIO`, although `msync` had succeeded.
 - Cause: a mapping pins the write lease, and a client deregisters only after the last pin. The daemon wrote the pages back at its exit, but kept the pins.

@@ -1,5 +1,7 @@
 # A torn upload was renamed to an absent name
 
+**Since.** Registration was [removed](writer-registration-removed.md) in version 4, with the tests that asserted it.
+
 - **Found by** an independent test of the fixes of lost writes. The copy by `shutil.move` was found by reading.
 - **Symptom.** After a kill of the writer's daemon, another mount renamed half a file to a new name. `shutil.move` copied a directory whose move had been refused.
 - **Cause.** Registrations barred only replacements, so that logs stay rotatable. Only the mark barred an absent name, and a restarted daemon's fence ends

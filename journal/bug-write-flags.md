@@ -1,5 +1,8 @@
 # Ignored flags of `pwritev2`
 
+**Since.** The inference about hidden callers was [removed](hidden-callers.md) in version 4, with the tests that asserted it. By default
+they are refused.
+
 Independent tests of the mount and of data found that `RWF_APPEND` overwrote another mount's record, that `RWF_NOAPPEND` appended,
 and that `RWF_SYNC` and `RWF_DSYNC` saved nothing.
 

@@ -1,5 +1,8 @@
 # Attempts to remove caveats
 
+**Since.** This is the state of version 3. Version 4 [refuses hidden callers](hidden-callers.md) by default, and
+[follows renamed directories](directories-in-use.md). Most scripts of hidden callers were deleted; `regression/limits.txt` has the current limits.
+
 A review of the [documented caveats](caveats.md) found these without evidence. Each attempt was a changed build on a dev cluster with the default round trips,
 run once beside the unchanged build, at a load average of about 200. None was adopted.
 

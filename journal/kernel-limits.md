@@ -1,5 +1,8 @@
 # Limits of a mount that Linux imposes
 
+**Since.** This is the state of version 3. Version 4 [refuses hidden callers](hidden-callers.md) by default, and
+[follows renamed directories](directories-in-use.md). Most scripts of hidden callers were deleted; `regression/limits.txt` has the current limits.
+
 Each was checked against Debian's source of Linux 6.12. Scripts are in `regression/mount` unless they name an area, and are expected to fail.
 
 ## Failed attempts
