@@ -3,22 +3,18 @@ Expected: an alert fires; the runbook says that "a node that keeps crashing ... 
 Actual: each successful scrape resets every pending alert. The control leaves the node down. The script runs from the root of a checkout.
 """
 
-import runpy
 import time
 from contextlib import ExitStack
 
-import devcluster
 from devcluster import DevCluster, PromiseBroken, run_script
+from prometheus import query_prometheus, start_prometheus
 
 FAULT_SECONDS = 160
-
-devcluster.run_script = lambda check: None
-helpers = runpy.run_path("regression/operator/hung_disk_raises_no_alert.py")
 
 
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster, ExitStack() as cleanup:
-        address = helpers["start_prometheus"](cluster, cleanup)
+        address = start_prometheus(cluster, cleanup, "5s")
         deadline = time.monotonic() + FAULT_SECONDS
         while time.monotonic() < deadline:
             cluster.inject_fault("kill", "europe")
@@ -26,9 +22,9 @@ def check(is_control: bool) -> None:
             if not is_control:
                 cluster.inject_fault("start", "europe")
             time.sleep(5)
-            if helpers["query_prometheus"](address, 'ALERTS{alertstate="firing"}'):
+            if query_prometheus(address, 'ALERTS{alertstate="firing"}'):
                 return
-        ages = helpers["query_prometheus"](address, "max by (alertname) (max_over_time((time() - ALERTS_FOR_STATE)[5m:5s]))")
+        ages = query_prometheus(address, "max by (alertname) (max_over_time((time() - ALERTS_FOR_STATE)[5m:5s]))")
         raise PromiseBroken("a firing alert", f"none; longest pending periods in seconds: {[(row['metric']['alertname'], row['value'][1]) for row in ages]}")
 
 
