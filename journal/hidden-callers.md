@@ -65,8 +65,9 @@ missed every write-only descriptor. Raises are now compared by time with the las
 
 The kernel's stack replaces the probes. `ftruncate` and `IORING_OP_FTRUNCATE` pass `fuse_setattr`, and the rollback in `fuse_direct_IO` does not.
 So asynchronous truncations keep working. Without a stack, a request for the kernel's size is served only if the file has that size.
-It then commits nothing and so fences nobody, which breaks promise 9 with the flag: `hidden_ftruncate_does_not_fence_paused_writer` passed on version 3
-and fails now. A commit under a hold of the exclusive lease should fix it, and was not tried. It must not be a truncation to 0, which ends a mark of lost writes.
+A first version then committed nothing, so a paused mount's earlier change landed after a successful `ftruncate`
+(`hidden_ftruncate_does_not_fence_paused_writer`). It now sets the mtime, which fences that change. A real truncation to the same size was rejected:
+as a rollback to size 0, it would clear a mark of lost writes.
 
 ## What Linux decides
 
