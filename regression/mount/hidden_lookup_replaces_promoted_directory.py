@@ -1,7 +1,7 @@
 """A hidden caller's stat detaches a new mount and invalidates a new working directory, long after another mount's move.
 
 Trigger: the daemon has its own PID namespace, and a process has site/public open. West replaces site by site/public, while this mount
-creates files beside site, so the directory gets a second node (mount/hidden_moves_bypass_mounts). When all is quiet, a process
+creates files beside site, so the directory gets a second node. When all is quiet, a process
 enters the new path and mounts a tmpfs below it. Then the new path is looked up beside a create again.
 Expected: getcwd works and the tmpfs stays, because no name has changed since. The control replaces site by other/public.
 """
