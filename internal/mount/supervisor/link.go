@@ -12,6 +12,10 @@ import (
 // ErrDetached is returned by a [Link] whose supervisor has exited.
 var ErrDetached = errors.New("the mount supervisor has detached")
 
+// convertSocketError keeps the errno of a socket to the supervisor from becoming that of a request.
+// A program takes EPIPE from sendfile for a closed connection of its own.
+func convertSocketError(err error) error { return fmt.Errorf("%w: %s", ErrDetached, err.Error()) }
+
 // Link is the daemon's end of the supervisor.
 type Link struct {
 	// Device is the daemon's clone of the FUSE descriptor. Reads wait in the runtime's poller.
@@ -178,7 +182,7 @@ func (link *Link) callSupervisor(header messageHeader, text string) error {
 
 	header.ID = id
 	if err := sendMessage(link.socket, message{messageHeader: header, text: text}); err != nil {
-		return errors.Join(ErrDetached, err)
+		return convertSocketError(err)
 	}
 	select {
 	case errno := <-result:

@@ -96,7 +96,7 @@ func (link *Link) openWriteBackSocket(nodeID uint64) (*writeBackSocket, error) {
 	defer remote.Close()
 	header, _ := binary.Append(nil, binary.NativeEndian, messageHeader{Kind: kindServeWriteBacks, NodeID: nodeID}) // Fails only for types without a fixed size.
 	if _, _, err := link.socket.WriteMsgUnix(header, unix.UnixRights(int(remote.Fd())), nil); err != nil {
-		return nil, errors.Join(ErrDetached, err, socket.Close())
+		return nil, errors.Join(convertSocketError(err), socket.Close())
 	}
 	return &writeBackSocket{UnixConn: socket}, nil
 }
@@ -108,10 +108,12 @@ func sendWriteBackRequest(socket *writeBackSocket, request byte) error {
 		waitForResult(socket)
 		_, err = socket.Read(result[:])
 	}
-	if socket.isPrivate = result[1] != 0; err == nil && result[0] != 0 {
+	if socket.isPrivate = result[1] != 0; err != nil {
+		return convertSocketError(err)
+	} else if result[0] != 0 {
 		return syscall.Errno(result[0])
 	}
-	return err
+	return nil
 }
 
 // waitForResult blocks the thread for up to 1 ms, because the runtime reads no socket while the daemon polls the device.
