@@ -42,3 +42,9 @@ No request or notification reports a pin, so these reads can still be lost witho
 - an asynchronous one, or one of a hidden caller, whose buffer `/proc` does not show;
 - one from another file system beside this mount's own write or `mmap`, or one that starts and ends between two searches, 1 ms apart, or one of a process that has only inherited cached pages;
 - one whose reply overlaps another `mmap` of the file, because `fuse_file_mmap` drops pages without the inode's lock.
+
+## False `EINTR`
+
+A read that starts within 20 ms of a recall's drop fails, because another thread may have mapped a dropped page again. Direct I/O for resized sources made that common beside a remote writer.
+A single-threaded caller is now judged by its page table alone. Beside a save every 20 ms, in one pair of runs at a load average of 400, that gave 44 `EINTR` for 42 reads instead of 82 for 28, and lost no byte.
+The remaining ones are inferred to be real drops between the pin and the request.

@@ -158,6 +158,12 @@ func HasAbsentPage(threadID uint32, buffers []AddressRange) bool {
 	return hasPageTables() && !matchAllPages(threadID, buffers, func(entry uint64) bool { return entry&pagePresentBit != 0 })
 }
 
+// OwnsPageTable reports whether HasAbsentPage misses no dropped page of a thread, because no other thread can have mapped it again.
+// The thread's own faults for a read's buffers are write faults, which map no neighboring page.
+func OwnsPageTable(threadID uint32) bool {
+	return hasPageTables() && ReadStatus(threadID).getField("Threads") == "1"
+}
+
 // hasPageTables reports whether the kernel has CONFIG_PROC_PAGE_MONITOR.
 var hasPageTables = sync.OnceValue(func() bool { return unix.Access("/proc/self/pagemap", unix.F_OK) == nil })
 
