@@ -13,7 +13,8 @@ func (handle *Handle) GetAppendWaitCount() uint64 { return handle.appendWaitCoun
 
 // getState returns the state of the file from which buffer is filled.
 //
-// Only a commit gives an append its offset, so a read that may contain buffered appends waits for it. One within the committed size does not.
+// Only a commit gives an append its offset, so a read that may contain buffered appends waits for it.
+// One within the committed size does not.
 func (attempt *readAttempt) getState(ctx context.Context, buffer []byte, offset uint64) (writeback.Overlay, metacache.InodeView, error) {
 	handle, inodes, end := attempt.handle, attempt.handle.inodes, offset+uint64(len(buffer))
 	startRead := func() *writebuffer.Read {

@@ -19,6 +19,8 @@ visible to the next read. Reads in the middle of the file waited too, so a reade
 The count starts at 4 and doubles to 64 for each descriptor. In europe, with 16 KiB appended every 2 ms, a reader with 128 KiB buffers ended after 88 reads, of which 5 waited 165 ms
 and the others 0 to 12 ms (one run on a loaded host). A permanent follower delays one append per 65 commits, by about one commit.
 
+The first version counted every read that waited. One thread that appended and then read was paused by its own reads, which raised its p99 from 35 to 57-71 ms in east. A read now counts only if an append begins during it.
+
 ## Not solved
 
 A reader that is slower than the appender never ends, as on a local disk. The first version of the test showed that by delaying the mount's link to its own node by 30 ms, beside 8 MB/s of appends.

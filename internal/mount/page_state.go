@@ -38,6 +38,8 @@ type pageState struct {
 	knownSize    uint64
 	hasKnownSize bool
 	mapping      mappingState
+	// appendCount counts the direct appends that have begun.
+	appendCount uint64
 	// appendPause is nil unless appends wait for a reader.
 	appendPause *appendPause
 	// recentFills includes every page that was filled since the last write through the page cache.

@@ -22,8 +22,8 @@ const (
 
 // tailReader is the state of one descriptor. The cache's mutex guards it.
 type tailReader struct {
-	// lastWaitCount is [client.Handle.GetAppendWaitCount] at the last end of the file or pause.
-	lastWaitCount uint64
+	// waitCount counts the reads that waited for a commit while another append began, since the last end of the file or pause.
+	waitCount uint64
 	// extraWaitCount is added to firstTailWaitCount.
 	extraWaitCount uint64
 }
@@ -38,26 +38,31 @@ type appendPause struct {
 
 // beginTailRead precedes each READ of file. Its result must be called with the number of bytes read.
 func (cache *pageCache) beginTailRead(file *openFile, handle *client.Handle) (finish func(size int)) {
-	if handle.GetAppendWaitCount() == 0 {
+	previousWaitCount := handle.GetAppendWaitCount()
+	if previousWaitCount == 0 {
 		return func(int) {}
 	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	pages, reader := &file.node.pages, &file.tailReader
-	if limit := firstTailWaitCount + reader.extraWaitCount; pages.appendPause == nil && handle.GetAppendWaitCount()-reader.lastWaitCount >= limit {
-		reader.lastWaitCount, reader.extraWaitCount = handle.GetAppendWaitCount(), min(2*limit, maxTailWaitCount)-firstTailWaitCount
+	previousAppendCount := pages.appendCount
+	if limit := firstTailWaitCount + reader.extraWaitCount; pages.appendPause == nil && reader.waitCount >= limit {
+		reader.waitCount, reader.extraWaitCount = 0, min(2*limit, maxTailWaitCount)-firstTailWaitCount
 		cache.pauseAppendsLocked(file)
 	}
 	pages.limitPauseLocked(file, maxAppendPauseTime)
 	return func(size int) {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
-		if size > 0 {
-			pages.limitPauseLocked(file, nextReadTimeout)
+		if size == 0 {
+			reader.waitCount = 0
+			pages.limitPauseLocked(file, 0)
 			return
 		}
-		reader.lastWaitCount = handle.GetAppendWaitCount()
-		pages.limitPauseLocked(file, 0)
+		if handle.GetAppendWaitCount() != previousWaitCount && pages.appendCount != previousAppendCount {
+			reader.waitCount++
+		}
+		pages.limitPauseLocked(file, nextReadTimeout)
 	}
 }
 
@@ -85,6 +90,7 @@ func (pages *pageState) limitPauseLocked(reader *openFile, timeout time.Duration
 // waitForTailReader precedes a direct append through file.
 func (cache *pageCache) waitForTailReader(file *openFile) {
 	cache.mu.Lock()
+	file.node.pages.appendCount++
 	pause := file.node.pages.appendPause
 	cache.mu.Unlock()
 	if pause != nil {

@@ -21,8 +21,8 @@ func (observer observer) Invalidate(invalidation client.Invalidation) {
 	deadline := time.Now().Add(maxWatchTime)
 	invalidation.Listings = slices.Concat(invalidation.Listings, observer.directoryWatcher.handleRecall(&invalidation))
 	observer.kernelCache.Invalidate(invalidation)
-	inodes := slices.DeleteFunc(slices.Clone(invalidation.Inodes), func(inode client.Inode) bool { return !observer.pages.isWatchStarted(inode) })
-	observer.watchFiles(inodes, deadline)
+	isUnwatched := func(inode client.Inode) bool { return !observer.pages.isWatchStarted(inode) }
+	observer.watchFiles(slices.DeleteFunc(slices.Clone(invalidation.Inodes), isUnwatched), deadline)
 }
 
 // ExpireLeases implements [client.CacheObserver].
