@@ -62,9 +62,8 @@ type entry struct {
 	inode *Inode
 	// listingLease covers a directory's listing key.
 	listingLease Lease
-	// recalledLease is the grant that recallCount unacknowledged invalidations cancel.
+	// recalledLease is the grant that an invalidation has cancelled, until the next acknowledgement of the key.
 	recalledLease Lease
-	recallCount   int
 
 	listing *listing
 	history *directoryHistory
@@ -125,7 +124,6 @@ func (cache *Cache) BeginRecall(keys []volume.Key) {
 				if cached.origin.Lease != nil {
 					cached.recalledLease = cached.origin.Lease
 				}
-				cached.recallCount++
 				cached.origin.Lease, cached.origin.Stamp = nil, Stamp{}
 			}
 		case volume.KindListing:
@@ -138,16 +136,14 @@ func (cache *Cache) BeginRecall(keys []volume.Key) {
 	}
 }
 
-// EndRecall precedes the acknowledgement of the invalidation that BeginRecall applied.
+// EndRecall precedes the acknowledgement of the invalidation that BeginRecall applied. Its writer can return from then on,
+// so the snapshot stops being marked as recalled even if a later invalidation of the same key is still unacknowledged.
 func (cache *Cache) EndRecall(keys []volume.Key) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	for _, key := range keys {
-		if cached, isCached := cache.entries.Peek(key); isCached && cached.recallCount > 0 {
-			cached.recallCount--
-			if cached.recallCount == 0 {
-				cached.recalledLease = nil
-			}
+		if cached, isCached := cache.entries.Peek(key); isCached {
+			cached.recalledLease = nil
 		}
 	}
 }

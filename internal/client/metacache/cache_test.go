@@ -84,6 +84,16 @@ func TestRecallKeepsPreviousVersionUntilAcknowledged(t *testing.T) {
 	require.False(t, getInode(t, cache).IsRecalled)
 }
 
+func TestAcknowledgementEndsPreviousVersionDuringALaterRecall(t *testing.T) {
+	cache, keys := New(1<<20), []volume.Key{volume.InodeKey(testInode)}
+	cache.Install(newFileResponse(1, true), cache.NewStamp(), &fakeLease{remaining: time.Second})
+	cache.BeginRecall(keys)
+	// The watch of the first recall has taken a lease without installing a snapshot.
+	cache.BeginRecall(keys)
+	cache.EndRecall(keys)
+	require.False(t, getInode(t, cache).IsRecalled)
+}
+
 func TestWindowsOfOneVersionAccumulate(t *testing.T) {
 	cache := New(1 << 20)
 	installWindow := func(version, start uint64) {

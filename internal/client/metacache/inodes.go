@@ -160,7 +160,6 @@ func (cache *Cache) installInodeLocked(fact *metapb.InodeState, origin Origin) {
 				installed.listingLease = cached.listingLease
 			}
 		}
-		installed.recallCount = cached.recallCount
 	}
 	if installed.inode.IsDirectory() {
 		cache.observeDirectoryLocked(fact)
