@@ -11,7 +11,7 @@ A direct read pins its buffer. If that is a shared mapping on the volume, `inval
 |---|---|---|
 | The kernel drops the page before this mount's write | That drop happens under the inode's lock. The supervisor holds that lock from the start of a read into the mapping, for up to 1 s, and again around its reply. Under it, a read whose page is absent or was filled again fails with `EINTR`. | `local_write_loses_read_into_mapping` and `TestDirectReadsIntoAMapping` pass |
 | The read is from another file system | A recall waits up to 10 s while `/proc` shows such a read in a process that has opened or filled the file. One that is seen during the drop fails the mapping. | `recall_loses_foreign_read_into_mapping` and `recall_loses_endless_foreign_reads_silently` pass |
-| Before 6.6, a store follows a write whose drop is blocked | If the write itself held the page's lock, the next store needs a fill. So a write-back without one proves the other case, and now fails. | `TestStoreBehindAnUnfinishedDropFailsItsWriteBack`, on a fake kernel |
+| Before 6.6, a store follows a write whose drop is blocked | If the write itself held the page's lock, the next store needs a fill. So a write-back without one proves the other case, and now fails if the written bytes differ from the file. Without that comparison, `TestDirectReadsIntoAMapping` lost its mapping in the emulated 6.1. | `TestStoreBehindAnUnfinishedDropFailsItsWriteBack`, on a fake kernel |
 
 The recall first waited 1 s, like the wait for the mount's own reads. A read over a 300 ms link then failed its mapping. A failed mapping cannot be retried as a read can, and a holder that renews is never revoked.
 

@@ -158,7 +158,7 @@ func (pages *pageState) noteCachedWrite(copied, changed byteRange) (outdated byt
 }
 
 // selectWriteBack returns the lease under which dirty was filled, with the parts to write and its checkedSize.
-// The lease is nil if nothing may be written.
+// The lease is nil if nothing may be written. With errUnorderedStore, the other bytes of dirty must equal the file.
 func (pages *pageState) selectWriteBack(dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
 	pages.lastPage.noteRequest(dirty)
 	mapping := &pages.mapping
@@ -167,7 +167,7 @@ func (pages *pageState) selectWriteBack(dirty byteRange) (_ *mappingLease, parts
 			lease.hasStores = true
 			// The page can only be dirty without a fill if another thread held its lock, and so a store may have followed the write.
 			if slices.ContainsFunc(lease.undroppedPages, dirty.overlaps) && !slices.Equal(parts, []byteRange{dirty}) {
-				return nil, nil, 0, errUnorderedStore
+				return lease, parts, lease.checkedSize, errUnorderedStore
 			}
 			return lease, parts, lease.checkedSize, nil
 		}

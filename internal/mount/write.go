@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -260,7 +261,10 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 
 	dirty := newByteRange(offset, len(data))
 	lease, parts, size, err := cache.pages.selectWriteBack(file.node, dirty)
-	if lease == nil {
+	if errors.Is(err, errUnorderedStore) {
+		err = handler.checkSkippedBytes(handle, offset, data, parts)
+	}
+	if lease == nil || err != nil {
 		return err
 	}
 	if len(parts) > 0 && size < parts[len(parts)-1].end {
@@ -283,6 +287,22 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 	}
 	handler.mappedWrites.record()
 	handler.startMappingLock(file, handle)
+	return nil
+}
+
+// checkSkippedBytes fails with errUnorderedStore if a write-back of data at offset differs from the file outside parts.
+func (handler *handler) checkSkippedBytes(handle *client.Handle, offset uint64, data []byte, parts []byteRange) error {
+	expected := make([]byte, len(data))
+	size, err := handle.ReadAt(handler.ctx, expected, int64(offset))
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		copy(expected[part.start-offset:part.end-offset], data[part.start-offset:])
+	}
+	if !slices.Equal(expected[:size], data[:size]) {
+		return errUnorderedStore
+	}
 	return nil
 }
 
