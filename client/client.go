@@ -119,9 +119,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		endpoint.Dial = options.Dial
 	}
 	// The caller's registerer gets all metrics as one collector, and only while the client is open.
-	registerer, metrics := options.Registerer, prometheus.NewRegistry()
-	options.Registerer = metrics
-	inodes, err := connectInodeClient(ctx, endpoint, region, &options)
+	registerer := options.Registerer
+	inodes, metrics, err := discoverAndConnect(ctx, endpoint, region, options)
 	if err != nil {
 		return nil, err
 	}

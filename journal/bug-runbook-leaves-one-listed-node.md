@@ -1,5 +1,7 @@
 # The runbook left a client with one listed node
 
+Superseded in part by [discovery addresses](discovery-addresses.md), which the script now uses.
+
 - **Found by** an independent test of the operator's procedures.
 - **Symptom.** The nodes of two regions were replaced, and the third region failed. No new mount started in the healthy regions.
 - **Cause.** The runbook asked for a new copy of `cluster.yaml` only before the removal of the last node that the old copy lists.

@@ -38,6 +38,15 @@ func TestValuesKeepTheirText(t *testing.T) {
 	}
 }
 
+func TestEachRegionHasADiscoveryService(t *testing.T) {
+	output, err := renderChart(t, `{csi: {enabled: false}}`)
+	require.NoError(t, err, output)
+	for _, region := range []string{"east", "west", "europe"} {
+		assert.Contains(t, output, `name: "discovery-`+region+`"`)
+		assert.Equal(t, 2, strings.Count(output, `kivo.kivane.io/region: "`+region+`"`), "the selector and the pod label of %s", region)
+	}
+}
+
 func TestValuesThatHelmHasChangedAreRefused(t *testing.T) {
 	for values, expected := range map[string]string{
 		`csi: {storageClass: {parameters: {mode: 0770}}}`:                 "csi.storageClass.parameters.mode was read as 504",

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -20,10 +21,11 @@ func init() { register(groupRun, newInitCommand) }
 
 func newInitCommand(*globalOptions) *cobra.Command {
 	var (
-		path     string
-		nodes    []string
-		template config.Node
-		cluster  = provision.NewCluster(nil)
+		path      string
+		nodes     []string
+		discovery []string
+		template  config.Node
+		cluster   = provision.NewCluster(nil)
 	)
 	command := &cobra.Command{
 		Use:   "init --node REGION=HOST[:PORT]...",
@@ -34,7 +36,7 @@ Keep ca.key private: it issues all certificates.`,
 		Example: "  kivo init --dir cluster --node east=10.1.0.1 --node west=10.2.0.1 --node europe=10.3.0.1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := addInitialMembers(cluster, nodes); err != nil {
+			if err := cmp.Or(addInitialMembers(cluster, nodes), addDiscoveryAddresses(cluster, discovery)); err != nil {
 				return usageError{err}
 			}
 			if _, err := provision.Create(path, cluster, template); err != nil {
@@ -53,6 +55,7 @@ Keep ca.key private: it issues all certificates.`,
 	flags := command.Flags()
 	flags.StringVar(&path, "dir", "kivo-cluster", "output `directory`; must be absent or empty")
 	flags.StringSliceVar(&nodes, "node", nil, "`REGION=HOST[:PORT]` of a node; repeatable; the default port is "+defaultNodePort)
+	flags.StringSliceVar(&discovery, "discovery", nil, "stable `REGION=HOST[:PORT]` that reaches any current node of the region; repeatable")
 	flags.IntVar(&cluster.ShardCount, "shards", cluster.ShardCount, "number of metadata shards; fixed for the life of the cluster")
 	flags.IntVar(&cluster.PlacementGroupCount, "placement-groups", cluster.PlacementGroupCount, "number of chunk placement groups; fixed for the life of the cluster")
 	flags.StringVar(&template.DataDirectory, "data-directory", "data", "data `directory` on each host; a relative path starts at node.yaml")
@@ -65,12 +68,9 @@ Keep ca.key private: it issues all certificates.`,
 // addInitialMembers adds the values of --node to cluster. Regions are numbered in order of appearance.
 func addInitialMembers(cluster *config.Cluster, nodes []string) error {
 	for _, node := range nodes {
-		region, address, hasAddress := strings.Cut(node, "=")
-		if !hasAddress {
-			return fmt.Errorf("--node is %q: expected REGION=HOST[:PORT]", node)
-		}
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			address = net.JoinHostPort(strings.Trim(address, "[]"), defaultNodePort)
+		region, address, err := parseRegionAddress("--node", node)
+		if err != nil {
+			return err
 		}
 		if !slices.Contains(cluster.Regions, region) {
 			cluster.Regions = append(cluster.Regions, region)
@@ -81,4 +81,31 @@ func addInitialMembers(cluster *config.Cluster, nodes []string) error {
 		return fmt.Errorf("--node names %d regions %q: expected nodes in exactly %d", len(cluster.Regions), cluster.Regions, volume.RegionCount)
 	}
 	return nil
+}
+
+// addDiscoveryAddresses adds the values of --discovery to cluster.
+func addDiscoveryAddresses(cluster *config.Cluster, values []string) error {
+	cluster.Discovery = map[string]string{}
+	for _, value := range values {
+		region, address, err := parseRegionAddress("--discovery", value)
+		if err != nil {
+			return err
+		}
+		if _, isDuplicate := cluster.Discovery[region]; isDuplicate {
+			return fmt.Errorf("--discovery names region %q twice", region)
+		}
+		cluster.Discovery[region] = address
+	}
+	return nil
+}
+
+func parseRegionAddress(flagName, value string) (region, address string, err error) {
+	region, address, hasAddress := strings.Cut(value, "=")
+	if !hasAddress {
+		return "", "", fmt.Errorf("%s is %q: expected REGION=HOST[:PORT]", flagName, value)
+	}
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		address = net.JoinHostPort(strings.Trim(address, "[]"), defaultNodePort)
+	}
+	return region, address, nil
 }

@@ -159,7 +159,12 @@ share of the region's data.`,
 			nodePath := provision.GetNodePath(directory.Path, node.Name)
 			fmt.Fprintf(command.OutOrStdout(), "Added %s. Copy %s to its host and run:\n  kivo server --config %s\n",
 				node.Name, filepath.Dir(nodePath), nodePath)
-			fmt.Fprintln(command.OutOrStdout(), "Copy the updated cluster.yaml to the hosts of all other nodes and of all clients.")
+			if len(directory.Cluster.Discovery) < volume.RegionCount {
+				fmt.Fprintln(command.OutOrStdout(), "Copy the updated cluster.yaml to the hosts of all other nodes and of all clients.")
+			} else {
+				discoveryAddress := directory.Cluster.Discovery[arguments[0]]
+				fmt.Fprintf(command.OutOrStdout(), "Make sure that the discovery address %s reaches it.\n", discoveryAddress)
+			}
 			return nil
 		}),
 	}

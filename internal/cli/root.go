@@ -73,7 +73,14 @@ func (global *globalOptions) loadEndpoint() (transport.Endpoint, error) {
 	if err != nil {
 		return transport.Endpoint{}, err
 	}
-	return transport.LoadEndpoint(client)
+	endpoint, err := transport.LoadEndpoint(client)
+	if err != nil {
+		return transport.Endpoint{}, err
+	}
+	if endpoint.Cluster, err = transport.DiscoverNodes(context.Background(), endpoint); err != nil {
+		slog.Warn("discovery is incomplete", "error", err)
+	}
+	return endpoint, nil
 }
 
 // configureLogging sets the default slog logger.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"github.com/kivane/kivo/internal/cluster/config"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -67,9 +68,13 @@ func NewPool(endpoint Endpoint, getMap MapSource) *Pool {
 		cancel:      cancel,
 		endpoint:    endpoint,
 		getMap:      getMap,
-		headers:     callHeaders{protocolHeader: ProtocolVersion, fingerprintHeader: formatFingerprintHeader(endpoint.Cluster)},
+		headers:     newCallHeaders(endpoint.Cluster),
 		connections: map[connectionKey]*pooledConnection{},
 	}
+}
+
+func newCallHeaders(cluster *config.Cluster) callHeaders {
+	return callHeaders{protocolHeader: ProtocolVersion, fingerprintHeader: formatFingerprintHeader(cluster)}
 }
 
 // Get returns a connection to node without blocking. Calls on it fail with

@@ -24,6 +24,8 @@ server:
     - {name: europe-node-0, region: europe}
   # Use LoadBalancer if the regions are separate Kubernetes clusters.
   serviceType: ClusterIP
+  # The same for the Service discovery-REGION of each region.
+  discoveryServiceType: ClusterIP
   serviceAnnotations: {}
   # A class of local or block storage; never Kivo's own. Empty selects the default class.
   storageClassName: ""

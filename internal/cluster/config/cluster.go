@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -22,7 +23,7 @@ const (
 )
 
 // Cluster is the cluster file, which all processes share. It determines
-// version 1 of the cluster map, so only the addresses, AddedNodes and History may ever change.
+// version 1 of the cluster map, so only the addresses, AddedNodes, Discovery and History may ever change.
 type Cluster struct {
 	Version             int      `yaml:"version"`
 	ID                  string   `yaml:"id"`
@@ -33,6 +34,8 @@ type Cluster struct {
 	Nodes []Member `yaml:"nodes"`
 	// AddedNodes let a process find the cluster when no initial node is left. The control log decides who is a member.
 	AddedNodes []Member `yaml:"added_nodes,omitempty"`
+	// Discovery maps a region's name to an address that reaches any current node of that region. Version 3 builds refuse the key.
+	Discovery map[string]string `yaml:"discovery,omitempty"`
 	// History identifies the last restore of the whole cluster. It is empty before the first.
 	History string `yaml:"history,omitempty"`
 }
@@ -128,7 +131,18 @@ func (cluster *Cluster) Validate() error {
 		cluster.validateRegions(),
 		validateCount("the number of nodes", len(cluster.ListMembers()), clustermap.MaxNodeCount),
 		cluster.validateNodes(),
+		cluster.validateDiscovery(),
 	)
+}
+
+func (cluster *Cluster) validateDiscovery() error {
+	for _, region := range slices.Sorted(maps.Keys(cluster.Discovery)) {
+		_, regionError := cluster.FindRegion(region)
+		if err := cmp.Or(regionError, validateDialAddress(region, cluster.Discovery[region])); err != nil {
+			return fmt.Errorf("discovery: %w", err)
+		}
+	}
+	return nil
 }
 
 func (cluster *Cluster) validateRegions() error {

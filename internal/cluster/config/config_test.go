@@ -77,6 +77,8 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"version: 1", "version: 3", "version is 3"},
 		{"shards: 16", "shards: 129", "shards is 129: expected 1 to 128"},
+		{"shards: 16", "shards: 16\ndiscovery: {mars: 'localhost:7400'}", `discovery: unknown region "mars"`},
+		{"shards: 16", "shards: 16\ndiscovery: {east: localhost}", `discovery: east is "localhost": expected HOST:PORT`},
 		{"shards: 16", "shard: 16", "line 4: field shard not found"},
 		{"shards: 16", "shards: 16\nshards: 8", `"shards" already defined`},
 		{"shards: 16", "shards: 016", `line 4: shards is "016": the leading zero is ambiguous: write 16, or 14`},

@@ -160,6 +160,27 @@ func (credentials *Credentials) NewClientConfig(node volume.NodeID) *tls.Config 
 	}
 }
 
+// NewAnyNodeConfig is NewClientConfig for a connection to whichever node of the cluster accepts it.
+func (credentials *Credentials) NewAnyNodeConfig() *tls.Config {
+	tlsConfig := credentials.NewClientConfig(0)
+	// The expected name depends on the peer's node ID, so VerifyConnection replaces the built-in verification.
+	tlsConfig.ServerName, tlsConfig.InsecureSkipVerify = "", true
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		certificate := state.PeerCertificates[0]
+		identity, err := ParseIdentity(certificate)
+		if err != nil {
+			return err
+		}
+		if identity.Role != RoleNode {
+			return fmt.Errorf("the peer has the certificate of %s: expected that of a node", identity)
+		}
+		serverName := FormatServerName(credentials.identity.ClusterID, identity.Node)
+		_, err = certificate.Verify(x509.VerifyOptions{Roots: tlsConfig.RootCAs, DNSName: serverName})
+		return err
+	}
+	return tlsConfig
+}
+
 // NewServerConfig returns the TLS configuration for one accepted connection.
 func (credentials *Credentials) NewServerConfig() *tls.Config {
 	current := credentials.reload()

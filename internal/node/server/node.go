@@ -73,7 +73,7 @@ func Start(options Options) (*Node, error) {
 	node := &Node{Options: options, ID: options.Config.ID}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	for _, start := range []func() error{
-		node.checkCertificate, node.openDataDirectory, node.startTransport,
+		node.checkCertificate, node.openDataDirectory, node.discoverNodes, node.startTransport,
 		node.startRaft, node.startControl, node.startChunks, node.startShards, node.startMaintenance, node.startStatus,
 		node.startDiskChecks, node.startStoreMetrics, node.runRaft,
 	} {
@@ -86,6 +86,7 @@ func Start(options Options) (*Node, error) {
 		return nil
 	})
 	node.Go(func(context.Context) error { return node.Services.Serve(node.Listener) })
+	node.Go(node.watchDiscovery)
 	return node, nil
 }
 
@@ -97,7 +98,7 @@ func (node *Node) checkCertificate() error {
 }
 
 func (node *Node) startTransport() error {
-	initialMap, err := node.Config.Cluster.NewInitialMap()
+	initialMap, err := node.Endpoint.Cluster.NewInitialMap()
 	if err != nil {
 		return err
 	}
@@ -106,6 +107,7 @@ func (node *Node) startTransport() error {
 	}
 	node.ClusterMap = clustermap.NewHolder(initialMap)
 	node.Services = transport.NewServer(node.Endpoint)
+	transport.RegisterDiscovery(node.Services, node.ClusterMap.Get)
 	node.Pool = transport.NewPool(node.Endpoint, node.ClusterMap.Get)
 	node.Mesh = transport.NewMesh(node.Services, node.Pool, node.Region, node.Logger, node.Metrics)
 	return nil

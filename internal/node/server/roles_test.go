@@ -24,6 +24,7 @@ import (
 // clientMethodPrefixes is everything that a client certificate may call. A new service is closed to clients until it is listed here.
 var clientMethodPrefixes = []string{
 	"/kivo.chunk.Chunks/", "/kivo.control.Control/", "/kivo.meta.BulkRead/", "/kivo.meta.Metadata/", "/kivo.meta.Ownership/GetOwner",
+	"/kivo.discovery.Discovery/",
 }
 
 // adminMethodPrefixes is what an admin certificate may call in addition.

@@ -36,6 +36,7 @@ spec:
       labels:
         {{- include "kivo.labels" (list $ "server") | nindent 8 }}
         kivo.kivane.io/node: {{ .name | quote }}
+        kivo.kivane.io/region: {{ .region | quote }}
       annotations:
         prometheus.io/scrape: "true"
         prometheus.io/port: "7401"
@@ -96,6 +97,23 @@ spec:
           requests: {storage: {{ include "kivo.formatNumber" $.Values.server.storageSize | quote }}}
 {{- end }}
 {{- if .Values.server.nodes }}
+{{- range .Values.regions }}
+---
+# The discovery address of the region, which reaches any of its ready nodes.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ printf "discovery-%s" .name | replace "." "-" | trunc 63 | quote }}
+  labels: {{- include "kivo.labels" (list $ "server") | nindent 4 }}
+  annotations: {{- toYaml $.Values.server.serviceAnnotations | nindent 4 }}
+spec:
+  type: {{ $.Values.server.discoveryServiceType | default "ClusterIP" }}
+  selector:
+    {{- include "kivo.labels" (list $ "server") | nindent 4 }}
+    kivo.kivane.io/region: {{ .name | quote }}
+  ports:
+    - {name: kivo, port: 7400, targetPort: kivo}
+{{- end }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
