@@ -33,7 +33,8 @@ func mayReportEarlierLoss(run *history.History, o *operation) bool {
 // mayRefuseUnsavedFile reports whether o is the refused open of a new file, whose write a fault has made
 // fail on that mount, and that no mount had saved when o started. An fsync that reports the loss ends that excuse.
 func mayRefuseUnsavedFile(run *history.History, o *operation) bool {
-	if !o.IsRefusedRead() || !slices.Contains([]history.Workload{history.Save, history.Edits, history.Append}, o.Workload) {
+	workloads := []history.Workload{history.Save, history.Edits, history.Append, history.Removals}
+	if !o.IsRefusedRead() || !slices.Contains(workloads, o.Workload) {
 		return false
 	}
 	writes := filterOperations(run.Operations, func(write *operation) bool { return write.Kind == history.Write && isSameFile(write, o) })
