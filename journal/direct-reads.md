@@ -38,3 +38,4 @@ all five cached subtests of `TestFollowerSeesNoZerosAfterRemoteTruncation` still
 ## Cost
 
 Each `read` of a resized or empty file is a request, and invalidates the kernel's atime, so that the next `fstat` is one too. A file that was once rewritten with `O_TRUNC` stays resized.
+On quiet cores, a warm open, read and close of such a file of 16 KiB took 233 to 327 µs, against 201 to 289 µs on version 3, and 73 to 95 µs for a file that was written once (p50, three runs each).

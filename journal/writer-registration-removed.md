@@ -39,5 +39,9 @@ A real conflict is reported up to a recall and two round trips later than before
 | Three SQLite transactions | 2,973–3,061 | 2,246–2,351 |
 | `cp` to a new file | 243–393 | 242–270 |
 
+On 32 quiet cores with the default round trips, three alternating runs, and all other changes up to `b698114`, the worst p50 of an overwrite fell from 67 / 67 / 146 ms to
+34 / 34 / 74. At `b94c93e`, a locked update in a shared directory fell from 101 / 101 / 241 to 68 / 68 / 167. Appends of three regions to one file went from
+66–82 / 66–68 / 188–240 to 94–96 everywhere. That this change causes all of that is inferred: it is the only one that removes a commit.
+
 **Cost** (reasoned). Up to 11 bytes in an inode that has been truncated to 0. The first pin of a lease takes a commit even after a write, whose registration used to cover it.
 A `rename` to an absent name no longer recalls a writer.
