@@ -78,10 +78,20 @@ const (
 // runAsynchronousIO runs one Linux AIO operation, and returns its count or negative errno.
 func runAsynchronousIO(t *testing.T, opcode uint16, file *os.File, buffer []byte, offset int64, flags int) int64 {
 	t.Helper()
-	var contextID uintptr
+	contextID, destroy := createAIOContext(t)
+	defer destroy()
+	return runInAIOContext(t, contextID, opcode, file, buffer, offset, flags)
+}
+
+// createAIOContext serves repeated operations, because destroy takes about 50 ms.
+func createAIOContext(t *testing.T) (contextID uintptr, destroy func()) {
 	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&contextID)), 0)
 	require.Zero(t, errno)
-	defer func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, contextID, 0, 0) }()
+	return contextID, func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, contextID, 0, 0) }
+}
+
+func runInAIOContext(t *testing.T, contextID uintptr, opcode uint16, file *os.File, buffer []byte, offset int64, flags int) int64 {
+	t.Helper()
 	request := &struct {
 		_            [3]uint32
 		flags        uint32
@@ -94,7 +104,8 @@ func runAsynchronousIO(t *testing.T, opcode uint16, file *os.File, buffer []byte
 	var pinner runtime.Pinner
 	pinner.Pin(request)
 	defer pinner.Unpin()
-	if _, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, contextID, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, contextID, 1, uintptr(unsafe.Pointer(&request)))
+	if errno != 0 {
 		return -int64(errno)
 	}
 	var event struct{ _, _, result, _ int64 }

@@ -13,25 +13,43 @@ import (
 
 func TestDirectReadsIntoAMapping(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
-		cluster.runInDirectory(t, "beside_writes_to_the_page", testReadsIntoWrittenPage)
+		cluster.runInDirectory(t, "beside_writes_to_the_page", func(t *testing.T, cluster *testCluster) {
+			testReadsIntoWrittenPage(t, cluster, 1000, (*os.File).ReadAt)
+		})
 		cluster.runInDirectory(t, "behind_another_buffer", testReadIntoLaterSegment)
 	})
 }
 
+func TestAIOReadsIntoAMapping(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		contextID, destroy := createAIOContext(t)
+		defer destroy()
+		testReadsIntoWrittenPage(t, cluster, 200, func(source *os.File, buffer []byte, offset int64) (int, error) {
+			result := -int64(unix.EINTR)
+			for result == -int64(unix.EINTR) {
+				result = runInAIOContext(t, contextID, asynchronousRead, source, buffer, offset, 0)
+			}
+			if result < 0 {
+				return 0, unix.Errno(-result)
+			}
+			return int(result), nil
+		})
+	})
+}
+
 // Each write makes the kernel drop the page before the daemon hears of it.
-func testReadsIntoWrittenPage(t *testing.T, cluster *testCluster) {
-	const readCount = 1000
+func testReadsIntoWrittenPage(t *testing.T, cluster *testCluster, readCount int, readAt func(*os.File, []byte, int64) (int, error)) {
 	data := generateData(1, readCount)
 	writeFile(t, cluster.west+"/source", data)
 	writeFile(t, cluster.west+"/file", make([]byte, testPageSize))
-	// O_APPEND makes the reads direct on every kernel, and os.File repeats them after EINTR.
+	// O_APPEND makes the reads direct on every kernel, and readAt repeats them after EINTR.
 	mapping, source := openMapping(t, cluster.west+"/file", testPageSize), openFile(t, cluster.west+"/source", os.O_RDWR|os.O_APPEND)
 	stop := repeatInBackground(t, func(int) error {
 		time.Sleep(200 * time.Microsecond)
 		return writeAt(mapping.file, []byte("w"), testPageSize-1)
 	})
 	for offset := range readCount {
-		_, err := source.ReadAt(mapping.memory[offset:offset+1], int64(offset))
+		_, err := readAt(source, mapping.memory[offset:offset+1], int64(offset))
 		assert.NoError(t, err)
 	}
 	stop()

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -39,25 +38,16 @@ func (addresses AddressRange) GetFileRange() (start, end uint64) {
 }
 
 // listBuffers returns the addresses that a thread reads or writes, or nil if they are unknown.
-func (call SystemCall) listBuffers(threadID uint32) (buffers []AddressRange) {
+func (call SystemCall) listBuffers(threadID uint32) []AddressRange {
 	address, count := call.Arguments[1], call.Arguments[2]
 	if call.IsKnown && slices.Contains([]int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_PWRITE64}, call.Number) {
 		return []AddressRange{{start: address, end: address + count}}
 	}
-	if !call.IsKnown || count == 0 || count > maxVectorCount ||
+	if !call.IsKnown ||
 		!slices.Contains([]int{unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, call.Number) {
 		return nil
 	}
-	vectors := make([]unix.RemoteIovec, count)
-	local := unix.Iovec{Base: (*byte)(unsafe.Pointer(&vectors[0]))}
-	local.SetLen(len(vectors) * unix.SizeofIovec)
-	if _, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: int(local.Len)}}, 0); err != nil {
-		return nil
-	}
-	for _, vector := range vectors {
-		buffers = append(buffers, AddressRange{start: uint64(vector.Base), end: uint64(vector.Base) + uint64(vector.Len)})
-	}
-	return buffers
+	return readVectors(threadID, address, count)
 }
 
 // GetWriteSize returns the number of bytes in a thread's call, or 0 if that is unknown.
@@ -89,7 +79,9 @@ func ListPinnedMappings(threadID uint32, offset, size uint64) (mapped map[uint64
 	}
 	call := ReadSystemCall(threadID)
 	buffers := call.listBuffers(threadID)
-	if sumSizes(buffers) > size {
+	if buffers == nil {
+		buffers = call.listSubmittedBuffers(threadID, offset, size)
+	} else if sumSizes(buffers) > size {
 		// The kernel pins the buffers of one request at a time.
 		buffers = clipBuffers(buffers, offset-min(offset, call.getReadOffset(threadID)), size)
 	}
