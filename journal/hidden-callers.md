@@ -73,6 +73,6 @@ as a rollback to size 0, it would clear a mark of lost writes.
 
 | Case | Function | Attempt |
 |---|---|---|
-| An asynchronous append of over 1,020 KiB can be split | `fuse_direct_io` marks no part as the last, and the call's size is unknown | Reasoned, not built. Refusing breaks ordinary large appends. A short count does not end the call, because `io_write` submits the rest. A hold until the inode's lock is free needs a timer, and starves other mounts under back-to-back appends. Promise 7 excludes these sizes. |
-| `RWF_NOAPPEND` at or beyond the kernel's size, or where the last append ended | `fuse_write_flags` | It equals an ordinary append, or its next part. Appending destroys nothing. |
+| An asynchronous append of over 1,020 KiB can be split | `fuse_direct_io` marks no part as the last, and the call's size is unknown | [Built for AIO](asynchronous-calls.md). Refusing breaks ordinary large appends. A short count does not end the call, because `io_write` submits the rest. A hold until the inode's lock is free needs a timer, and starves other mounts under back-to-back appends. Promise 7 excludes these sizes. |
+| `RWF_NOAPPEND` at or beyond the kernel's size, or where the last append ended | `fuse_write_flags` | It equals an ordinary append, or its next part. Appending destroys nothing. A refusal was [built for AIO](asynchronous-calls.md). |
 | `RWF_APPEND` leaves a hole if a reply lowers the size during the call | `generic_write_checks` reads the size before the request | It equals a sparse write after a truncation, which is ordinary. |

@@ -39,7 +39,7 @@ as an independent test found. A drop now waits 50 ms for them.
 
 No request or notification reports a pin, so these reads can still be lost without an error:
 
-- an asynchronous one, or one of a hidden caller, whose buffer `/proc` does not show;
+- one of [io_uring](asynchronous-calls.md) or of a hidden caller, whose buffer `/proc` does not show, or an asynchronous one from another file system;
 - one from another file system beside this mount's own write or `mmap`, or one that starts and ends between two searches, 1 ms apart, or one of a process that has only inherited cached pages;
 - one whose reply overlaps another `mmap` of the file, because `fuse_file_mmap` drops pages without the inode's lock.
 
