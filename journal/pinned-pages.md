@@ -48,3 +48,9 @@ No request or notification reports a pin, so these reads can still be lost witho
 A read that starts within 20 ms of a recall's drop fails, because another thread may have mapped a dropped page again. Direct I/O for resized sources made that common beside a remote writer.
 A single-threaded caller is now judged by its page table alone. Beside a save every 20 ms, in one pair of runs at a load average of 400, that gave 44 `EINTR` for 42 reads instead of 82 for 28, and lost no byte.
 The remaining ones are inferred to be real drops between the pin and the request.
+
+## A page in two segments
+
+The page table does not show a drop if the caller itself maps the page again. A `preadv` into pages A, B and A pinned A, waited for the fill of B while a recall
+dropped A, and then pinned a new A: it returned 300 bytes and lost the first 100. The daemon does not know when a call began, so such a read now fails once after any drop
+that its thread has not been checked against. Consecutive segments in one page are exempt, because they are common and no fault lies between their pins.

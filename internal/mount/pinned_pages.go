@@ -162,7 +162,7 @@ func (handler *handler) admitDirectRead() error {
 		cache.mu.Unlock()
 		// An absent page shows a drop after any stall of the caller, unless another thread has faulted it in again.
 		isRecent = isRecent && !threadinfo.OwnsPageTable(read.threadID)
-		if hasStores && (isRecent || threadinfo.HasAbsentPage(read.threadID, buffers[uint64(drop.inode)])) {
+		if hasStores && (isRecent || threadinfo.MayHaveDroppedPage(read.threadID, buffers[uint64(drop.inode)])) {
 			return errDetachedBuffer
 		}
 	}

@@ -30,6 +30,8 @@ type AddressRange struct {
 	start, end uint64
 	// device and fileOffset locate start in a mapped file. Only intersectArea sets them.
 	device, fileOffset uint64
+	// hasRepeatedPage is set by markRepeatedPages.
+	hasRepeatedPage bool
 }
 
 // GetFileRange returns the offsets that are mapped at addresses.
@@ -89,7 +91,27 @@ func ListPinnedMappings(threadID uint32, offset, size uint64) (mapped map[uint64
 	if buffers != nil && matchAllPages(threadID, buffers, isAnonymous) {
 		return nil, true
 	}
+	markRepeatedPages(buffers)
 	return listMappedBuffers(threadID, buffers)
+}
+
+// markRepeatedPages marks each buffer that returns to a page of an earlier one after another page, whose fault can last any time.
+func markRepeatedPages(buffers []AddressRange) {
+	isPinned, previousPage := map[uint64]bool{}, uint64(0)
+	for index, buffer := range buffers {
+		for page := buffer.start / pageSize; buffer.start < buffer.end && page <= (buffer.end-1)/pageSize; page++ {
+			if isPinned[page] && page != previousPage {
+				buffers[index].hasRepeatedPage = true
+			}
+			isPinned[page], previousPage = true, page
+		}
+	}
+}
+
+// MayHaveDroppedPage reports whether a page that a thread has pinned for buffers may have left its page table since.
+// The table shows only the last pin of a repeated page.
+func MayHaveDroppedPage(threadID uint32, buffers []AddressRange) bool {
+	return slices.ContainsFunc(buffers, func(buffer AddressRange) bool { return buffer.hasRepeatedPage }) || HasAbsentPage(threadID, buffers)
 }
 
 // getReadOffset returns the offset in the file at which a read has begun. The descriptor's position changes only when the call ends.
@@ -150,7 +172,7 @@ func HasAbsentPage(threadID uint32, buffers []AddressRange) bool {
 	return hasPageTables() && !matchAllPages(threadID, buffers, func(entry uint64) bool { return entry&pagePresentBit != 0 })
 }
 
-// OwnsPageTable reports whether HasAbsentPage misses no dropped page of a thread, because no other thread can have mapped it again.
+// OwnsPageTable reports whether MayHaveDroppedPage misses no drop, because no other thread can have mapped the page again.
 // The thread's own faults for a read's buffers are write faults, which map no neighboring page.
 func OwnsPageTable(threadID uint32) bool {
 	return hasPageTables() && ReadStatus(threadID).getField("Threads") == "1"
@@ -207,7 +229,8 @@ func (call SystemCall) HasReadableBuffers(threadID uint32) bool {
 func intersectArea(area *procfs.ProcMap, buffers []AddressRange) (parts []AddressRange) {
 	for _, buffer := range buffers {
 		if start, end := max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr)); start < end {
-			parts = append(parts, AddressRange{start, end, area.Dev, uint64(area.Offset) + start - uint64(area.StartAddr)})
+			fileOffset := uint64(area.Offset) + start - uint64(area.StartAddr)
+			parts = append(parts, AddressRange{start, end, area.Dev, fileOffset, buffer.hasRepeatedPage})
 		}
 	}
 	return parts

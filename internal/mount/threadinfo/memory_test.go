@@ -1,0 +1,27 @@
+package threadinfo
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMarkRepeatedPages(t *testing.T) {
+	first, second := AddressRange{start: pageSize, end: pageSize + 1}, AddressRange{start: 2 * pageSize, end: 3 * pageSize}
+	both, empty := AddressRange{start: first.start, end: second.end}, AddressRange{start: second.start + 1, end: second.start + 1}
+	for name, test := range map[string]struct {
+		buffers       []AddressRange
+		expectedIndex int
+	}{
+		"distinct_pages":        {[]AddressRange{second, first}, -1},
+		"consecutive_segments":  {[]AddressRange{first, first, both, second}, -1},
+		"empty_segment_between": {[]AddressRange{first, empty, first}, -1},
+		"another_page_between":  {[]AddressRange{first, second, first}, 2},
+		"start_of_long_segment": {[]AddressRange{both, first}, 1},
+	} {
+		markRepeatedPages(test.buffers)
+		index := slices.IndexFunc(test.buffers, func(buffer AddressRange) bool { return buffer.hasRepeatedPage })
+		require.Equal(t, test.expectedIndex, index, name)
+	}
+}
