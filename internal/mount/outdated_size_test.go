@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -199,8 +200,21 @@ func testAmbiguousTruncation(t *testing.T, cluster *testCluster) {
 	appendAndClose(t, cluster.east+"/file", []byte("east"))
 	require.ErrorIs(t, unix.Ftruncate(int(writer.Fd()), 4), unix.ESTALE)
 	requireContent(t, cluster.europe+"/file", []byte("\x00\x00\x00\x00east"))
+	// fstat waits this long for the proof that no call holds the old size. Only after that timeout may the refusal repeat.
+	const confirmationTimeout = 100 * time.Millisecond
+	startTime := time.Now()
 	require.NoError(t, unix.Fstat(int(writer.Fd()), new(unix.Stat_t)))
-	require.NoError(t, errors.Join(unix.Ftruncate(int(writer.Fd()), 4), writer.Close()))
+	mayHaveTimedOut := time.Since(startTime) >= confirmationTimeout
+	waitUntil(t, "ftruncate succeeds", func() bool {
+		err := unix.Ftruncate(int(writer.Fd()), 4)
+		if mayHaveTimedOut && errors.Is(err, unix.ESTALE) {
+			requireContent(t, cluster.europe+"/file", []byte("\x00\x00\x00\x00east"))
+			return false
+		}
+		require.NoError(t, err)
+		return true
+	})
+	require.NoError(t, writer.Close())
 	requireContent(t, cluster.europe+"/file", make([]byte, 4))
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 )
 
 func TestDirectReadsIntoAMapping(t *testing.T) {
@@ -39,6 +41,10 @@ func TestAIOReadsIntoAMapping(t *testing.T) {
 
 // Each write makes the kernel drop the page before the daemon hears of it.
 func testReadsIntoWrittenPage(t *testing.T, cluster *testCluster, readCount int, readAt func(*os.File, []byte, int64) (int, error)) {
+	if devtest.IsGuest() {
+		// Under emulation the writer never pauses, and each read competes with it for about 0.4 s.
+		readCount /= 10
+	}
 	data := generateData(1, readCount)
 	writeFile(t, cluster.west+"/source", data)
 	writeFile(t, cluster.west+"/file", make([]byte, testPageSize))

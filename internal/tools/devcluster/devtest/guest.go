@@ -72,10 +72,13 @@ func runInChildProcess(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// IsGuest reports whether the test runs in an emulated guest.
+func IsGuest() bool { return os.Getenv(guestClusterVariable) != "" }
+
 // RequireGuest skips the test unless Run would execute it in a guest.
 func RequireGuest(t *testing.T) {
 	t.Helper()
-	if os.Getenv(guestScriptVariable) == "" && os.Getenv(guestClusterVariable) == "" {
+	if os.Getenv(guestScriptVariable) == "" && !IsGuest() {
 		t.Skip("runs only under make test-guest")
 	}
 }
