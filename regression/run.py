@@ -21,7 +21,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent
 OUTCOMES = {0: "PASS", 1: "FAIL"}
 LIST_NAMES = ("expected_failures", "limits")
-DURATIONS_PATH = ROOT / "durations.txt"
+DURATIONS_PATH = ROOT / "durations.list"
 # A listed script that fails in 90% of its runs passes this many in a row once in 100,000 times.
 LISTED_RUN_COUNT = 5
 
@@ -145,7 +145,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=8)
     parser.add_argument("--timeout", type=int, default=600, help="seconds per script")
     parser.add_argument("--log-directory", type=Path)
-    parser.add_argument("--save-durations", action="store_true", help="update durations.txt, which sets the start order")
+    parser.add_argument("--save-durations", action="store_true", help="update durations.list, which sets the start order")
     return parser.parse_args()
 
 

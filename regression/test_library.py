@@ -82,7 +82,7 @@ class RunnerTest(unittest.TestCase):
         scripts = {name: ["PASS"] for name in "abc"}
         status, runs, _ = self.run_runner(scripts, "--save-durations", durations="area/a 9\narea/b 10\narea/deleted 99")
         self.assertEqual((status, runs), (0, ["c", "b", "a"]))
-        rows = (self.directory / "durations.txt").read_text().splitlines()[1:]
+        rows = (self.directory / "durations.list").read_text().splitlines()[1:]
         self.assertEqual([row.split()[0] for row in rows], ["area/a", "area/b", "area/c"])
 
 
