@@ -35,8 +35,8 @@ class RunnerTest(unittest.TestCase):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         for name in ("run.py", "devcluster.py", "polling.py"):
             shutil.copy(ROOT / name, self.directory)
-        for name in ("expected_failures", "limits", "durations"):
-            (self.directory / f"{name}.txt").write_text(file_contents.get(name, ""))
+        for name in ("expected_failures.txt", "limits.txt", "durations.list"):
+            (self.directory / name).write_text(file_contents.get(Path(name).stem, ""))
         (self.directory / "runs").touch()
         (self.directory / "area").mkdir()
         for name, outcomes in scripts.items():
