@@ -49,24 +49,12 @@ func (m *TransferHeader) CloneVT() *TransferHeader {
 		return (*TransferHeader)(nil)
 	}
 	r := new(TransferHeader)
+	r.Reference = m.Reference.CloneVT()
+	r.Token = m.Token.CloneVT()
 	r.PlacementVersion = m.PlacementVersion
 	r.PaddingSize = m.PaddingSize
 	r.Offset = m.Offset
 	r.Length = m.Length
-	if rhs := m.Reference; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
-			r.Reference = vtpb.CloneVT()
-		} else {
-			r.Reference = proto.Clone(rhs).(*metapb.ChunkReference)
-		}
-	}
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -131,11 +119,7 @@ func (m *ReferenceList) CloneVT() *ReferenceList {
 	if rhs := m.References; rhs != nil {
 		tmpContainer := make([]*metapb.ChunkReference, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *metapb.ChunkReference }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*metapb.ChunkReference)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.References = tmpContainer
 	}
@@ -291,14 +275,8 @@ func (m *RefuseRequest) CloneVT() *RefuseRequest {
 		return (*RefuseRequest)(nil)
 	}
 	r := new(RefuseRequest)
+	r.Reference = m.Reference.CloneVT()
 	r.PlacementVersion = m.PlacementVersion
-	if rhs := m.Reference; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
-			r.Reference = vtpb.CloneVT()
-		} else {
-			r.Reference = proto.Clone(rhs).(*metapb.ChunkReference)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -333,14 +311,8 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 		return (*RestoreRequest)(nil)
 	}
 	r := new(RestoreRequest)
+	r.Reference = m.Reference.CloneVT()
 	r.SourceNode = m.SourceNode
-	if rhs := m.Reference; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
-			r.Reference = vtpb.CloneVT()
-		} else {
-			r.Reference = proto.Clone(rhs).(*metapb.ChunkReference)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -534,14 +506,8 @@ func (m *Change) CloneVT() *Change {
 		return (*Change)(nil)
 	}
 	r := new(Change)
+	r.Reference = m.Reference.CloneVT()
 	r.IsDeletion = m.IsDeletion
-	if rhs := m.Reference; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
-			r.Reference = vtpb.CloneVT()
-		} else {
-			r.Reference = proto.Clone(rhs).(*metapb.ChunkReference)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -649,46 +615,22 @@ func (m *TransferHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.Reference != nil {
-		if vtmsg, ok := interface{}(m.Reference).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Reference)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -838,24 +780,12 @@ func (m *ReferenceList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.References) > 0 {
 		for iNdEx := len(m.References) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.References[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.References[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.References[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -1263,24 +1193,12 @@ func (m *RefuseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Reference != nil {
-		if vtmsg, ok := interface{}(m.Reference).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Reference)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1372,24 +1290,12 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Reference != nil {
-		if vtmsg, ok := interface{}(m.Reference).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Reference)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1906,24 +1812,12 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Reference != nil {
-		if vtmsg, ok := interface{}(m.Reference).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Reference)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1953,23 +1847,11 @@ func (m *TransferHeader) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Reference != nil {
-		if size, ok := interface{}(m.Reference).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Reference)
-		}
+		l = m.Reference.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PlacementVersion != 0 {
@@ -2041,13 +1923,7 @@ func (m *ReferenceList) SizeVT() (n int) {
 	_ = l
 	if len(m.References) > 0 {
 		for _, e := range m.References {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2192,13 +2068,7 @@ func (m *RefuseRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Reference != nil {
-		if size, ok := interface{}(m.Reference).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Reference)
-		}
+		l = m.Reference.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PlacementVersion != 0 {
@@ -2231,13 +2101,7 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Reference != nil {
-		if size, ok := interface{}(m.Reference).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Reference)
-		}
+		l = m.Reference.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SourceNode != 0 {
@@ -2425,13 +2289,7 @@ func (m *Change) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Reference != nil {
-		if size, ok := interface{}(m.Reference).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Reference)
-		}
+		l = m.Reference.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDeletion {
@@ -2603,16 +2461,8 @@ func (m *TransferHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Reference == nil {
 				m.Reference = &metapb.ChunkReference{}
 			}
-			if unmarshal, ok := interface{}(m.Reference).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reference); err != nil {
-					return err
-				}
+			if err := m.Reference.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2647,16 +2497,8 @@ func (m *TransferHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -3094,16 +2936,8 @@ func (m *ReferenceList) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.References = append(m.References, &metapb.ChunkReference{})
-			if unmarshal, ok := interface{}(m.References[len(m.References)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.References[len(m.References)-1]); err != nil {
-					return err
-				}
+			if err := m.References[len(m.References)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -4140,16 +3974,8 @@ func (m *RefuseRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Reference == nil {
 				m.Reference = &metapb.ChunkReference{}
 			}
-			if unmarshal, ok := interface{}(m.Reference).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reference); err != nil {
-					return err
-				}
+			if err := m.Reference.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -4351,16 +4177,8 @@ func (m *RestoreRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Reference == nil {
 				m.Reference = &metapb.ChunkReference{}
 			}
-			if unmarshal, ok := interface{}(m.Reference).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reference); err != nil {
-					return err
-				}
+			if err := m.Reference.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -5536,16 +5354,8 @@ func (m *Change) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Reference == nil {
 				m.Reference = &metapb.ChunkReference{}
 			}
-			if unmarshal, ok := interface{}(m.Reference).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reference); err != nil {
-					return err
-				}
+			if err := m.Reference.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:

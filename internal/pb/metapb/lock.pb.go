@@ -908,8 +908,10 @@ type LockDelegation struct {
 	IsContended               bool  `protobuf:"varint,4,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	ContentionUnixNanoseconds int64 `protobuf:"fixed64,5,opt,name=contention_unix_nanoseconds,json=contentionUnixNanoseconds,proto3" json:"contention_unix_nanoseconds,omitempty"`
 	IsYielded                 bool  `protobuf:"varint,6,opt,name=is_yielded,json=isYielded,proto3" json:"is_yielded,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The scope is one file instead. Such a record is deleted by its yield.
+	IsFile        bool `protobuf:"varint,7,opt,name=is_file,json=isFile,proto3" json:"is_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockDelegation) Reset() {
@@ -980,6 +982,13 @@ func (x *LockDelegation) GetContentionUnixNanoseconds() int64 {
 func (x *LockDelegation) GetIsYielded() bool {
 	if x != nil {
 		return x.IsYielded
+	}
+	return false
+}
+
+func (x *LockDelegation) GetIsFile() bool {
+	if x != nil {
+		return x.IsFile
 	}
 	return false
 }
@@ -1231,7 +1240,7 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x04R\bclientId\x12,\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x14.kivo.meta.LockRangeR\x06ranges\x12!\n" +
-	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\"\xe0\x01\n" +
+	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\"\xf9\x01\n" +
 	"\x0eLockDelegation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
 	"\n" +
@@ -1241,7 +1250,8 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\fis_contended\x18\x04 \x01(\bR\visContended\x12>\n" +
 	"\x1bcontention_unix_nanoseconds\x18\x05 \x01(\x10R\x19contentionUnixNanoseconds\x12\x1d\n" +
 	"\n" +
-	"is_yielded\x18\x06 \x01(\bR\tisYielded\"^\n" +
+	"is_yielded\x18\x06 \x01(\bR\tisYielded\x12\x17\n" +
+	"\ais_file\x18\a \x01(\bR\x06isFile\"^\n" +
 	"\x0eLockEnrollment\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
 	"\n" +

@@ -302,6 +302,7 @@ func (m *LockDelegation) CloneVT() *LockDelegation {
 	r.IsContended = m.IsContended
 	r.ContentionUnixNanoseconds = m.ContentionUnixNanoseconds
 	r.IsYielded = m.IsYielded
+	r.IsFile = m.IsFile
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1138,6 +1139,16 @@ func (m *LockDelegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFile {
+		i--
+		if m.IsFile {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsYielded {
 		i--
 		if m.IsYielded {
@@ -1631,6 +1642,9 @@ func (m *LockDelegation) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsYielded {
+		n += 2
+	}
+	if m.IsFile {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3618,6 +3632,26 @@ func (m *LockDelegation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsYielded = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFile = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

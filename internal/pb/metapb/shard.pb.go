@@ -159,6 +159,8 @@ type LogEntry struct {
 	UploadConfirmations []*UploadConfirmation `protobuf:"bytes,21,rep,name=upload_confirmations,json=uploadConfirmations,proto3" json:"upload_confirmations,omitempty"`
 	// A blocked namespace operation becomes a Waiter. Set in every operation's entry from cluster version 3 on.
 	QueuesIfBlocked bool `protobuf:"varint,30,opt,name=queues_if_blocked,json=queuesIfBlocked,proto3" json:"queues_if_blocked,omitempty"`
+	// The proposer asks for the delegation of the file of the lock operation. Set from cluster version 4 on.
+	RequestsFileDelegation bool `protobuf:"varint,45,opt,name=requests_file_delegation,json=requestsFileDelegation,proto3" json:"requests_file_delegation,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LogEntry_Operation
@@ -265,6 +267,13 @@ func (x *LogEntry) GetUploadConfirmations() []*UploadConfirmation {
 func (x *LogEntry) GetQueuesIfBlocked() bool {
 	if x != nil {
 		return x.QueuesIfBlocked
+	}
+	return false
+}
+
+func (x *LogEntry) GetRequestsFileDelegation() bool {
+	if x != nil {
+		return x.RequestsFileDelegation
 	}
 	return false
 }
@@ -2463,7 +2472,7 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xaf\a\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xe9\a\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2473,7 +2482,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x13is_write_right_idle\x18\x10 \x01(\bR\x10isWriteRightIdle\x12(\n" +
 	"\rclient_region\x18\x14 \x01(\rH\x01R\fclientRegion\x88\x01\x01\x12P\n" +
 	"\x14upload_confirmations\x18\x15 \x03(\v2\x1d.kivo.meta.UploadConfirmationR\x13uploadConfirmations\x12*\n" +
-	"\x11queues_if_blocked\x18\x1e \x01(\bR\x0fqueuesIfBlocked\x124\n" +
+	"\x11queues_if_blocked\x18\x1e \x01(\bR\x0fqueuesIfBlocked\x128\n" +
+	"\x18requests_file_delegation\x18- \x01(\bR\x16requestsFileDelegation\x124\n" +
 	"\toperation\x18\x05 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12.\n" +
 	"\acommand\x18\x06 \x01(\v2\x12.kivo.meta.CommandH\x00R\acommand\x12.\n" +
 	"\aacquire\x18\a \x01(\v2\x12.kivo.meta.AcquireH\x00R\aacquire\x127\n" +

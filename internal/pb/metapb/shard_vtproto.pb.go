@@ -33,6 +33,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.ClusterVersion = m.ClusterVersion
 	r.IsWriteRightIdle = m.IsWriteRightIdle
 	r.QueuesIfBlocked = m.QueuesIfBlocked
+	r.RequestsFileDelegation = m.RequestsFileDelegation
 	if rhs := m.ClientRegion; rhs != nil {
 		tmpVal := *rhs
 		r.ClientRegion = &tmpVal
@@ -972,6 +973,18 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RequestsFileDelegation {
+		i--
+		if m.RequestsFileDelegation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.QueuesIfBlocked {
 		i--
@@ -3237,6 +3250,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	if m.QueuesIfBlocked {
 		n += 3
 	}
+	if m.RequestsFileDelegation {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4737,6 +4753,26 @@ func (m *LogEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.QueuesIfBlocked = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsFileDelegation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsFileDelegation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
