@@ -32,6 +32,25 @@ is that only the 20 ms of `maxPinTime` remain as evidence: without addresses, no
 same page every 200 µs, about 4 of 246 attempts succeeded and the others got `EINTR`. Probably each attempt faulted the page in, and the waiting write dropped it at once.
 With one context, and so immediate repetitions, 1,000 reads take 11 to 12 s, against 7 to 13 s for `pread`. On an emulated Linux 6.1, either takes about 0.35 s per read.
 
+### io_uring, second attempt
+
+Direct I/O for resized files widened the case: with an appended source that is opened read-only, 35 to 60 of about 3,900 reads were lost, and none of 160,000 on version 3.
+Two facts make an exact rule possible without the buffer:
+
+- A thread pins nothing between a request and its reply. So a read is safe if no drop has ended since the thread's previous reply, and **the first read after each drop is refused**. No time limit is involved.
+- A FUSE file can be polled, so `__io_read` answers `EAGAIN` by polling and issuing the read again. The program sees no error, unless a blocking worker runs the read (`io_wq_submit_work`).
+
+This mount's own writes get the same rule, under the inode's lock. That record was first kept in the mapping's lease, and 2 of 24 starved runs of `TestRingReadsIntoAMapping` lost their first read:
+a write that begins before the first fill drops pages after it. With the record in the node, 40 of 40 runs passed.
+
+| One run each, loaded host | Reads | Lost | Errors |
+|---|---|---|---|
+| Before, resized source | 2,364 | 18 | 0 |
+| **After**, resized source | 451 | 0 | 0 |
+| After, private buffer | 1,392 | 0 | 0 |
+
+A kernel that gives every FUSE read to a worker shows the `EAGAIN`. That is inferred for those before about 6.12, and was not run.
+
 ## Appends
 
 `asynchronous-calls-writes.patch` takes the size and the flags from the control block, if an `io_submit` has only one. It [joins](split-appends.md) the parts, and refuses

@@ -15,6 +15,8 @@ import (
 // A direct read pins its buffer, which may be a shared mapping. A drop detaches pinned pages too, and the reply
 // would then fill pages that belong to no file. So a drop of mapped pages waits for the reads in progress.
 // A read that overlaps it all the same fails, but only if /proc shows its buffer in such a mapping: stdio repeats no read.
+// io_uring shows no buffer. Its thread pins nothing between a request and its reply, so its first read after each drop is refused,
+// and the kernel repeats that read.
 
 // dropRetentionTime exceeds the longest wait of a read or a page fault.
 const dropRetentionTime = 10 * time.Minute
@@ -25,6 +27,9 @@ const addressSpaceTimeout = 50 * time.Millisecond
 
 // errDetachedBuffer is EINTR because most runtimes then repeat the call.
 var errDetachedBuffer = fmt.Errorf("the buffer of the read may be in mapped pages that were dropped: %w", syscall.EINTR)
+
+// errDetachedRingBuffer is EAGAIN because io_uring then repeats the read by itself, except in a blocking worker.
+var errDetachedRingBuffer = fmt.Errorf("the process has mapped pages that were dropped since the thread's last read: %w", syscall.EAGAIN)
 
 // pinTable orders direct reads and drops of mapped pages. The cache's mutex guards it.
 type pinTable struct {
@@ -50,20 +55,19 @@ type directRead struct {
 	// lockReleases ends the holds of [mappingCache.excludeWrites]. Only the goroutine of the request uses it.
 	lockReleases []func()
 
-	// listing sets buffers and hasAllBuffers, and then closes listed. The cache's mutex does not guard them.
-	listing       sync.Once
-	listed        chan struct{}
-	buffers       map[uint64][]threadinfo.AddressRange
-	hasAllBuffers bool
+	// listing sets pinned, and then closes listed. The cache's mutex does not guard it.
+	listing sync.Once
+	listed  chan struct{}
+	pinned  threadinfo.PinnedMappings
 }
 
 // listMappedBuffers is [threadinfo.ListPinnedMappings] for the caller of read. It keeps the first result.
 func (read *directRead) listMappedBuffers() map[uint64][]threadinfo.AddressRange {
 	read.listing.Do(func() {
-		read.buffers, read.hasAllBuffers = threadinfo.ListPinnedMappings(read.threadID, read.requested.start, read.requested.end-read.requested.start)
+		read.pinned = threadinfo.ListPinnedMappings(read.threadID, read.requested.start, read.requested.end-read.requested.start)
 		close(read.listed)
 	})
-	return read.buffers
+	return read.pinned.Buffers
 }
 
 // waitForBuffers reports false if read is answered or deadline passes before its buffers are listed.
@@ -160,6 +164,9 @@ func (handler *handler) admitDirectRead() error {
 		isRecent := drop.mayHaveDetached(read.threadID, read.startTime)
 		drop.checkTimes[read.threadID] = time.Now()
 		cache.mu.Unlock()
+		if hasStores && read.pinned.IsRingRead {
+			return errDetachedRingBuffer
+		}
 		// An absent page shows a drop after any stall of the caller, unless another thread has faulted it in again.
 		isRecent = isRecent && !threadinfo.OwnsPageTable(read.threadID)
 		if hasStores && (isRecent || threadinfo.MayHaveDroppedPage(read.threadID, buffers[uint64(drop.inode)])) {
@@ -211,7 +218,7 @@ func (cache *mappingCache) beginMappingDrop(lease *mappingLease) *mappingDrop {
 		if !lease.pin.IsValid() || time.Now().After(deadline) {
 			break
 		}
-		if read.waitForBuffers(listingDeadline) && (!read.hasAllBuffers || read.buffers[uint64(inode)] != nil) {
+		if read.waitForBuffers(listingDeadline) && (!read.pinned.IsComplete || read.pinned.Buffers[uint64(inode)] != nil) {
 			wait.UntilClosed(read.answered, time.Until(deadline))
 		}
 	}

@@ -39,6 +39,21 @@ func TestAIOReadsIntoAMapping(t *testing.T) {
 	})
 }
 
+func TestRingReadsIntoAMapping(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		testReadsIntoWrittenPage(t, cluster, 200, func(source *os.File, buffer []byte, offset int64) (int, error) {
+			result := -int64(unix.EAGAIN)
+			for result == -int64(unix.EAGAIN) {
+				result = runOnRing(t, ringEntry{opcode: ringRead, descriptor: int32(source.Fd()), offset: offset, buffer: &buffer[0], size: 1})
+			}
+			if result < 0 {
+				return 0, unix.Errno(-result)
+			}
+			return int(result), nil
+		})
+	})
+}
+
 // Each write makes the kernel drop the page before the daemon hears of it.
 func testReadsIntoWrittenPage(t *testing.T, cluster *testCluster, readCount int, readAt func(*os.File, []byte, int64) (int, error)) {
 	if devtest.IsGuest() {

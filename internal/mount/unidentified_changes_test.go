@@ -202,6 +202,7 @@ func TestTruncationWithRing(t *testing.T) {
 
 // The opcodes of struct io_uring_sqe.
 const (
+	ringRead     = 22
 	ringWrite    = 23
 	ringTruncate = 55
 )

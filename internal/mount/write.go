@@ -21,7 +21,11 @@ var errUnorderedStore = fmt.Errorf("a store to the dirty page may have preceded 
 
 func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (size uint32, status fuse.Status) {
 	file := handler.files.getFile(input.Fh)
-	if file == nil || input.WriteFlags&fuse.WRITE_CACHE == 0 {
+	if file == nil {
+		return 0, fuse.EBADF
+	}
+	if input.WriteFlags&fuse.WRITE_CACHE == 0 {
+		handler.cache.mappings.noteLockedDrop(file.node)
 		return handler.serveWrite(input, data)
 	}
 	// The kernel does not repeat a write-back, so its stores die with this daemon from now on. Until then the prefix says so.

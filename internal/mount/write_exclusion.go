@@ -120,11 +120,40 @@ func (cache *mappingCache) excludeWrites(ctx context.Context, read *directRead) 
 			return err
 		}
 		read.lockReleases = append(read.lockReleases, release)
-		if cache.wasRefilled(lease, read, buffers) || threadinfo.HasAbsentPage(read.threadID, buffers) {
+		if read.pinned.IsRingRead {
+			if cache.checkLockedDrop(lease.node, read.threadID) {
+				return errDetachedRingBuffer
+			}
+		} else if cache.wasRefilled(lease, read, buffers) || threadinfo.HasAbsentPage(read.threadID, buffers) {
 			return errDetachedBuffer
 		}
 	}
 	return nil
+}
+
+// lockedDrop is the last call that has dropped pages under the inode's lock: a write, a truncation or an allocation.
+type lockedDrop struct {
+	time time.Time
+	// checkedThreads have had a read of io_uring refused since that call ended.
+	checkedThreads []uint32
+}
+
+func (cache *mappingCache) noteLockedDrop(node *node) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node.pages.mapping.lockedDrop = lockedDrop{time: time.Now()}
+}
+
+// checkLockedDrop reports whether the thread has yet to be checked against the node's lockedDrop. The daemon must hold the inode's lock.
+func (cache *mappingCache) checkLockedDrop(node *node, threadID uint32) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	drop := &node.pages.mapping.lockedDrop
+	if time.Since(drop.time) > dropRetentionTime || slices.Contains(drop.checkedThreads, threadID) {
+		return false
+	}
+	drop.checkedThreads = append(drop.checkedThreads, threadID)
+	return true
 }
 
 // releaseInodeLocks follows the reply to read. Its caller makes the pages dirty when it next runs.

@@ -1,8 +1,9 @@
 """An asynchronous read into a shared mapping is lost if it starts while another mount recalls the mapped file (promise 1).
 
 Trigger: east reads blocks into a mapping with AIO for 20 s, and west keeps overwriting a byte beyond it. No fault.
-Expected: the mapping has each block whose read succeeds; EINTR is allowed. With --control west writes nothing.
---io-uring shows a limit. --private reads into an anonymous buffer while it stores to the mapping, and then no read may fail.
+Expected: the mapping has each block whose read succeeds; EINTR and EAGAIN are allowed. With --control west writes nothing.
+--io-uring reads with io_uring. --resized opens an appended source read-only.
+--private reads into an anonymous buffer while it stores to the mapping, and then no read may fail.
 """
 
 import mmap
@@ -30,9 +31,9 @@ def read_blocks(source: int, content: bytes, mapping: mmap.mmap) -> None:
         try:
             queue.run_request(queue.READ, source, buffer, offset)
             lost_count += buffer[:] != content[offset : offset + SIZE]
-        except InterruptedError:
+        except (InterruptedError, BlockingIOError):
             interrupted_count += 1
-    summary = f"{read_count} reads, {lost_count} lost, {interrupted_count} with EINTR"
+    summary = f"{read_count} reads, {lost_count} lost, {interrupted_count} with EINTR or EAGAIN"
     print(summary)
     if lost_count or is_private and interrupted_count or interrupted_count == read_count:
         raise PromiseBroken("the source's content", summary)
@@ -41,7 +42,11 @@ def read_blocks(source: int, content: bytes, mapping: mmap.mmap) -> None:
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster, ThreadPoolExecutor() as executor:
         content, stopped = os.urandom(2 * SIZE), threading.Event()
-        (cluster.east / "source").write_bytes(content)
+        is_resized = "--resized" in sys.argv
+        (cluster.east / "source").write_bytes(content[:SIZE] if is_resized else content)
+        if is_resized:
+            with open(cluster.east / "source", "ab") as appender:
+                appender.write(content[SIZE:])
         (cluster.east / "destination").write_bytes(bytes(2 * SIZE))
 
         def overwrite_byte() -> None:
@@ -51,7 +56,7 @@ def check(is_control: bool) -> None:
 
         # O_APPEND makes the reads direct on every kernel.
         with (
-            open(cluster.east / "source", "a+b") as source,
+            open(cluster.east / "source", "rb" if is_resized else "a+b") as source,
             open(cluster.east / "destination", "r+b") as destination,
             mmap.mmap(destination.fileno(), SIZE) as mapping,
         ):

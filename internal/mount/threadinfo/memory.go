@@ -73,11 +73,20 @@ func openThread(threadID uint32) (procfs.Proc, error) {
 	return proc.Proc(int(threadID))
 }
 
-// ListPinnedMappings returns the buffers of a thread's READ request that /proc shows in shared writable mappings, by mapped inode.
-// The request is for size bytes at offset. isComplete is false if there may be others. It takes the lock of the thread's address space.
-func ListPinnedMappings(threadID uint32, offset, size uint64) (mapped map[uint64][]AddressRange, isComplete bool) {
+// PinnedMappings describes the shared writable mappings that a READ request may have pinned.
+type PinnedMappings struct {
+	// Buffers holds the pinned addresses by mapped inode.
+	Buffers map[uint64][]AddressRange
+	// IsComplete is false if there may be others.
+	IsComplete bool
+	// IsRingRead is set for io_uring, which hides its buffers. Buffers then holds all such mappings of the process.
+	IsRingRead bool
+}
+
+// ListPinnedMappings inspects the caller of a READ request for size bytes at offset. It takes the lock of that thread's address space.
+func ListPinnedMappings(threadID uint32, offset, size uint64) PinnedMappings {
 	if threadID == 0 {
-		return nil, false
+		return PinnedMappings{}
 	}
 	call := ReadSystemCall(threadID)
 	buffers := call.listBuffers(threadID)
@@ -87,12 +96,17 @@ func ListPinnedMappings(threadID uint32, offset, size uint64) (mapped map[uint64
 		// The kernel pins the buffers of one request at a time.
 		buffers = clipBuffers(buffers, offset-min(offset, call.getReadOffset(threadID)), size)
 	}
+	if buffers == nil && call.isRingRead(threadID) {
+		mapped, isComplete := listMappedBuffers(threadID, []AddressRange{{end: math.MaxUint64}})
+		return PinnedMappings{Buffers: mapped, IsComplete: isComplete, IsRingRead: true}
+	}
 	isAnonymous := func(entry uint64) bool { return entry&(pagePresentBit|pageFileBit) == pagePresentBit }
 	if buffers != nil && matchAllPages(threadID, buffers, isAnonymous) {
-		return nil, true
+		return PinnedMappings{IsComplete: true}
 	}
 	markRepeatedPages(buffers)
-	return listMappedBuffers(threadID, buffers)
+	mapped, isComplete := listMappedBuffers(threadID, buffers)
+	return PinnedMappings{Buffers: mapped, IsComplete: isComplete}
 }
 
 // markRepeatedPages marks each buffer that returns to a page of an earlier one after another page, whose fault can last any time.

@@ -22,9 +22,11 @@ const sleepPollInterval = 50 * time.Microsecond
 // SystemCall is the call in which a thread waits for a reply.
 type SystemCall struct {
 	// IsKnown is false if the daemon cannot see or may not trace the thread.
-	IsKnown   bool
-	Number    int
-	Arguments [6]uint64
+	IsKnown bool
+	// isRingWorker is set for a thread that io_uring has started. Its call is not known.
+	isRingWorker bool
+	Number       int
+	Arguments    [6]uint64
 }
 
 // ReadSystemCall waits up to 1 s until a thread sleeps, and returns its call.
@@ -50,7 +52,8 @@ func ParseSystemCall(text string) (call SystemCall) {
 	var err error
 	call.Number, err = strconv.Atoi(number)
 	// A worker of io_uring shows the call that started it, with no stack pointer and no program counter.
-	call.IsKnown = err == nil && !strings.HasSuffix(text, " 0x0 0x0\n")
+	call.isRingWorker = strings.HasSuffix(text, " 0x0 0x0\n")
+	call.IsKnown = err == nil && !call.isRingWorker
 	for index := range call.Arguments {
 		var argument string
 		argument, arguments, _ = strings.Cut(arguments, " ")
@@ -112,6 +115,11 @@ func (call SystemCall) MayBeRead() bool {
 	return !call.IsKnown || slices.Contains([]int{
 		unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE,
 	}, call.Number)
+}
+
+// isRingRead reports whether io_uring has sent the thread's READ. It starts a linked or repeated read at the end of any call.
+func (call SystemCall) isRingRead(threadID uint32) bool {
+	return call.isRingWorker || call.IsKnown && call.Number == unix.SYS_IO_URING_ENTER || strings.Contains(ReadStack(threadID), " io_read+")
 }
 
 // IsCreate reports whether the call is known to be an openat with O_CREAT.
