@@ -212,6 +212,8 @@ type ServerMessage struct {
 	//	*ServerMessage_HeartbeatReply
 	//	*ServerMessage_LockEvent
 	//	*ServerMessage_WriteRecall
+	//	*ServerMessage_FirstLease
+	//	*ServerMessage_Acceptance
 	Kind          isServerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -299,6 +301,24 @@ func (x *ServerMessage) GetWriteRecall() *WriteRecall {
 	return nil
 }
 
+func (x *ServerMessage) GetFirstLease() *FirstLease {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_FirstLease); ok {
+			return x.FirstLease
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetAcceptance() *Acceptance {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Acceptance); ok {
+			return x.Acceptance
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Kind interface {
 	isServerMessage_Kind()
 }
@@ -323,6 +343,14 @@ type ServerMessage_WriteRecall struct {
 	WriteRecall *WriteRecall `protobuf:"bytes,5,opt,name=write_recall,json=writeRecall,proto3,oneof"`
 }
 
+type ServerMessage_FirstLease struct {
+	FirstLease *FirstLease `protobuf:"bytes,10,opt,name=first_lease,json=firstLease,proto3,oneof"`
+}
+
+type ServerMessage_Acceptance struct {
+	Acceptance *Acceptance `protobuf:"bytes,11,opt,name=acceptance,proto3,oneof"`
+}
+
 func (*ServerMessage_Response) isServerMessage_Kind() {}
 
 func (*ServerMessage_Invalidation) isServerMessage_Kind() {}
@@ -332,6 +360,136 @@ func (*ServerMessage_HeartbeatReply) isServerMessage_Kind() {}
 func (*ServerMessage_LockEvent) isServerMessage_Kind() {}
 
 func (*ServerMessage_WriteRecall) isServerMessage_Kind() {}
+
+func (*ServerMessage_FirstLease) isServerMessage_Kind() {}
+
+func (*ServerMessage_Acceptance) isServerMessage_Kind() {}
+
+// FirstLease precedes the Response to a create. It is the exclusive lease of the new file, which exists only once the create applies.
+type FirstLease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Request.id.
+	Id            uint64      `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	WriteLease    *WriteLease `protobuf:"bytes,2,opt,name=write_lease,json=writeLease,proto3" json:"write_lease,omitempty"`
+	LeaseEpoch    uint64      `protobuf:"varint,3,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstLease) Reset() {
+	*x = FirstLease{}
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstLease) ProtoMessage() {}
+
+func (x *FirstLease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstLease.ProtoReflect.Descriptor instead.
+func (*FirstLease) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FirstLease) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *FirstLease) GetWriteLease() *WriteLease {
+	if x != nil {
+		return x.WriteLease
+	}
+	return nil
+}
+
+func (x *FirstLease) GetLeaseEpoch() uint64 {
+	if x != nil {
+		return x.LeaseEpoch
+	}
+	return 0
+}
+
+// Acceptance follows the FirstLease of a create that can fail only after a fault. The Response comes later.
+type Acceptance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Request.id.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The Operation.acceptance_index of every resend. It is 0 if the create has committed already.
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The new inode.
+	Attributes    *Attributes `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acceptance) Reset() {
+	*x = Acceptance{}
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acceptance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acceptance) ProtoMessage() {}
+
+func (x *Acceptance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acceptance.ProtoReflect.Descriptor instead.
+func (*Acceptance) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Acceptance) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Acceptance) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Acceptance) GetAttributes() *Attributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
 
 type SessionToken struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +503,7 @@ type SessionToken struct {
 
 func (x *SessionToken) Reset() {
 	*x = SessionToken{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[3]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +515,7 @@ func (x *SessionToken) String() string {
 func (*SessionToken) ProtoMessage() {}
 
 func (x *SessionToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[3]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +528,7 @@ func (x *SessionToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionToken.ProtoReflect.Descriptor instead.
 func (*SessionToken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionToken) GetSession() uint64 {
@@ -405,7 +563,7 @@ type HistoryPosition struct {
 
 func (x *HistoryPosition) Reset() {
 	*x = HistoryPosition{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +575,7 @@ func (x *HistoryPosition) String() string {
 func (*HistoryPosition) ProtoMessage() {}
 
 func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +588,7 @@ func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
 func (*HistoryPosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HistoryPosition) GetEpoch() uint64 {
@@ -460,7 +618,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +630,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +643,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardPosition) GetTerm() uint64 {
@@ -521,7 +679,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +691,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +704,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Heartbeat) GetId() uint64 {
@@ -574,7 +732,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +744,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +757,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatReply) GetId() uint64 {
@@ -633,7 +791,7 @@ type ShardLease struct {
 
 func (x *ShardLease) Reset() {
 	*x = ShardLease{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +803,7 @@ func (x *ShardLease) String() string {
 func (*ShardLease) ProtoMessage() {}
 
 func (x *ShardLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +816,7 @@ func (x *ShardLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLease.ProtoReflect.Descriptor instead.
 func (*ShardLease) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardLease) GetShard() uint32 {
@@ -701,7 +859,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +871,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +884,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Key) GetInode() uint64 {
@@ -764,7 +922,7 @@ type Invalidation struct {
 
 func (x *Invalidation) Reset() {
 	*x = Invalidation{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +934,7 @@ func (x *Invalidation) String() string {
 func (*Invalidation) ProtoMessage() {}
 
 func (x *Invalidation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +947,7 @@ func (x *Invalidation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
 func (*Invalidation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Invalidation) GetId() uint64 {
@@ -823,6 +981,9 @@ type Request struct {
 	IsDirectoryHot bool `protobuf:"varint,18,opt,name=is_directory_hot,json=isDirectoryHot,proto3" json:"is_directory_hot,omitempty"`
 	// The latest Response.position of the shard. The client may omit it once this stream has answered with STATUS_OK.
 	Position *ShardPosition `protobuf:"bytes,30,opt,name=position,proto3" json:"position,omitempty"`
+	// For a create that no replica has received before: the client asks for a FirstLease, and can continue after an Acceptance.
+	NeedsFirstLease  bool `protobuf:"varint,14,opt,name=needs_first_lease,json=needsFirstLease,proto3" json:"needs_first_lease,omitempty"`
+	AllowsAcceptance bool `protobuf:"varint,13,opt,name=allows_acceptance,json=allowsAcceptance,proto3" json:"allows_acceptance,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Operation
@@ -841,7 +1002,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1014,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1027,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Request) GetId() uint64 {
@@ -902,6 +1063,20 @@ func (x *Request) GetPosition() *ShardPosition {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *Request) GetNeedsFirstLease() bool {
+	if x != nil {
+		return x.NeedsFirstLease
+	}
+	return false
+}
+
+func (x *Request) GetAllowsAcceptance() bool {
+	if x != nil {
+		return x.AllowsAcceptance
+	}
+	return false
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -1066,14 +1241,17 @@ type Operation struct {
 	//
 	//	*Operation_Namespace
 	//	*Operation_Lock
-	Kind          isOperation_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isOperation_Kind `protobuf_oneof:"kind"`
+	// For a create that a replica has accepted: the applied index of the state in which it found the name absent.
+	// Apply fails it with ECANCELED if the name may have been removed since. Cluster version 4 sets it.
+	AcceptanceIndex uint64 `protobuf:"varint,10,opt,name=acceptance_index,json=acceptanceIndex,proto3" json:"acceptance_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1263,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1276,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Operation) GetSession() uint64 {
@@ -1154,6 +1332,13 @@ func (x *Operation) GetLock() *LockOperation {
 	return nil
 }
 
+func (x *Operation) GetAcceptanceIndex() uint64 {
+	if x != nil {
+		return x.AcceptanceIndex
+	}
+	return 0
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -1182,7 +1367,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1379,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1392,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OperationResult) GetNamespace() *NamespaceResult {
@@ -1244,7 +1429,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1441,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1454,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lookup) GetDirectory() uint64 {
@@ -1308,7 +1493,7 @@ type GetInode struct {
 
 func (x *GetInode) Reset() {
 	*x = GetInode{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1505,7 @@ func (x *GetInode) String() string {
 func (*GetInode) ProtoMessage() {}
 
 func (x *GetInode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1518,7 @@ func (x *GetInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInode.ProtoReflect.Descriptor instead.
 func (*GetInode) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetInode) GetInode() uint64 {
@@ -1382,7 +1567,7 @@ type ReadDirectory struct {
 
 func (x *ReadDirectory) Reset() {
 	*x = ReadDirectory{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1579,7 @@ func (x *ReadDirectory) String() string {
 func (*ReadDirectory) ProtoMessage() {}
 
 func (x *ReadDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1592,7 @@ func (x *ReadDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDirectory.ProtoReflect.Descriptor instead.
 func (*ReadDirectory) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadDirectory) GetDirectory() uint64 {
@@ -1477,7 +1662,7 @@ type GetExtents struct {
 
 func (x *GetExtents) Reset() {
 	*x = GetExtents{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1674,7 @@ func (x *GetExtents) String() string {
 func (*GetExtents) ProtoMessage() {}
 
 func (x *GetExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1687,7 @@ func (x *GetExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExtents.ProtoReflect.Descriptor instead.
 func (*GetExtents) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetExtents) GetInode() uint64 {
@@ -1529,7 +1714,7 @@ type GetXattrs struct {
 
 func (x *GetXattrs) Reset() {
 	*x = GetXattrs{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1726,7 @@ func (x *GetXattrs) String() string {
 func (*GetXattrs) ProtoMessage() {}
 
 func (x *GetXattrs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1739,7 @@ func (x *GetXattrs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrs.ProtoReflect.Descriptor instead.
 func (*GetXattrs) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetXattrs) GetInode() uint64 {
@@ -1573,7 +1758,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1770,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1783,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 // Revalidate asks for new grants on cached facts, at most 65536 in all.
@@ -1615,7 +1800,7 @@ type Revalidate struct {
 
 func (x *Revalidate) Reset() {
 	*x = Revalidate{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1812,7 @@ func (x *Revalidate) String() string {
 func (*Revalidate) ProtoMessage() {}
 
 func (x *Revalidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1825,7 @@ func (x *Revalidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate.ProtoReflect.Descriptor instead.
 func (*Revalidate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Revalidate) GetNames() []*NameState {
@@ -1676,7 +1861,7 @@ type InodeVersion struct {
 
 func (x *InodeVersion) Reset() {
 	*x = InodeVersion{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1873,7 @@ func (x *InodeVersion) String() string {
 func (*InodeVersion) ProtoMessage() {}
 
 func (x *InodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1886,7 @@ func (x *InodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeVersion.ProtoReflect.Descriptor instead.
 func (*InodeVersion) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InodeVersion) GetInode() uint64 {
@@ -1759,7 +1944,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1956,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1969,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1920,7 +2105,7 @@ type NameState struct {
 
 func (x *NameState) Reset() {
 	*x = NameState{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2117,7 @@ func (x *NameState) String() string {
 func (*NameState) ProtoMessage() {}
 
 func (x *NameState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2130,7 @@ func (x *NameState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameState.ProtoReflect.Descriptor instead.
 func (*NameState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NameState) GetDirectory() uint64 {
@@ -1996,7 +2181,7 @@ type InodeState struct {
 
 func (x *InodeState) Reset() {
 	*x = InodeState{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2193,7 @@ func (x *InodeState) String() string {
 func (*InodeState) ProtoMessage() {}
 
 func (x *InodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2206,7 @@ func (x *InodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeState.ProtoReflect.Descriptor instead.
 func (*InodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InodeState) GetAttributes() *Attributes {
@@ -2086,15 +2271,35 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x06region\x18\x05 \x01(\rH\x00R\x06region\x88\x01\x01B\t\n" +
 	"\a_region\"C\n" +
 	"\vServerFrame\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.kivo.meta.ServerMessageR\bmessages\"\xc3\x02\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.kivo.meta.ServerMessageR\bmessages\"\xb6\x03\n" +
 	"\rServerMessage\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x13.kivo.meta.ResponseH\x00R\bresponse\x12=\n" +
 	"\finvalidation\x18\x02 \x01(\v2\x17.kivo.meta.InvalidationH\x00R\finvalidation\x12D\n" +
 	"\x0fheartbeat_reply\x18\x03 \x01(\v2\x19.kivo.meta.HeartbeatReplyH\x00R\x0eheartbeatReply\x125\n" +
 	"\n" +
 	"lock_event\x18\x04 \x01(\v2\x14.kivo.meta.LockEventH\x00R\tlockEvent\x12;\n" +
-	"\fwrite_recall\x18\x05 \x01(\v2\x16.kivo.meta.WriteRecallH\x00R\vwriteRecallB\x06\n" +
-	"\x04kind\"x\n" +
+	"\fwrite_recall\x18\x05 \x01(\v2\x16.kivo.meta.WriteRecallH\x00R\vwriteRecall\x128\n" +
+	"\vfirst_lease\x18\n" +
+	" \x01(\v2\x15.kivo.meta.FirstLeaseH\x00R\n" +
+	"firstLease\x127\n" +
+	"\n" +
+	"acceptance\x18\v \x01(\v2\x15.kivo.meta.AcceptanceH\x00R\n" +
+	"acceptanceB\x06\n" +
+	"\x04kind\"u\n" +
+	"\n" +
+	"FirstLease\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
+	"\vwrite_lease\x18\x02 \x01(\v2\x15.kivo.meta.WriteLeaseR\n" +
+	"writeLease\x12\x1f\n" +
+	"\vlease_epoch\x18\x03 \x01(\x04R\n" +
+	"leaseEpoch\"i\n" +
+	"\n" +
+	"Acceptance\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
+	"\n" +
+	"attributes\x18\x03 \x01(\v2\x15.kivo.meta.AttributesR\n" +
+	"attributes\"x\n" +
 	"\fSessionToken\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x126\n" +
@@ -2126,14 +2331,16 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInvalidation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x12!\n" +
-	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xc0\x05\n" +
+	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\x99\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vis_uncached\x18\x03 \x01(\bR\n" +
 	"isUncached\x12(\n" +
 	"\x10is_directory_hot\x18\x12 \x01(\bR\x0eisDirectoryHot\x124\n" +
-	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\x124\n" +
+	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\x12*\n" +
+	"\x11needs_first_lease\x18\x0e \x01(\bR\x0fneedsFirstLease\x12+\n" +
+	"\x11allows_acceptance\x18\r \x01(\bR\x10allowsAcceptance\x124\n" +
 	"\toperation\x18\x04 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12+\n" +
 	"\x06lookup\x18\x05 \x01(\v2\x11.kivo.meta.LookupH\x00R\x06lookup\x122\n" +
 	"\tget_inode\x18\x06 \x01(\v2\x13.kivo.meta.GetInodeH\x00R\bgetInode\x12A\n" +
@@ -2148,14 +2355,16 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"revalidate\x122\n" +
 	"\tget_usage\x18\v \x01(\v2\x13.kivo.meta.GetUsageH\x00R\bgetUsage\x12N\n" +
 	"\x13acquire_write_lease\x18\x0f \x01(\v2\x1c.kivo.meta.AcquireWriteLeaseH\x00R\x11acquireWriteLeaseB\x06\n" +
-	"\x04kind\"\xff\x01\n" +
+	"\x04kind\"\xaa\x02\n" +
 	"\tOperation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
 	"\rlow_watermark\x18\x03 \x01(\x04R\flowWatermark\x12 \n" +
 	"\vpredecessor\x18\x04 \x01(\x04R\vpredecessor\x12=\n" +
 	"\tnamespace\x18\x05 \x01(\v2\x1d.kivo.meta.NamespaceOperationH\x00R\tnamespace\x12.\n" +
-	"\x04lock\x18\x06 \x01(\v2\x18.kivo.meta.LockOperationH\x00R\x04lockB\x06\n" +
+	"\x04lock\x18\x06 \x01(\v2\x18.kivo.meta.LockOperationH\x00R\x04lock\x12)\n" +
+	"\x10acceptance_index\x18\n" +
+	" \x01(\x04R\x0facceptanceIndexB\x06\n" +
 	"\x04kind\"\x8c\x01\n" +
 	"\x0fOperationResult\x128\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1a.kivo.meta.NamespaceResultR\tnamespace\x12)\n" +
@@ -2260,95 +2469,101 @@ func file_internal_pb_metapb_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_metapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_pb_metapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(Status)(0),                // 0: kivo.meta.Status
 	(*ClientFrame)(nil),        // 1: kivo.meta.ClientFrame
 	(*ServerFrame)(nil),        // 2: kivo.meta.ServerFrame
 	(*ServerMessage)(nil),      // 3: kivo.meta.ServerMessage
-	(*SessionToken)(nil),       // 4: kivo.meta.SessionToken
-	(*HistoryPosition)(nil),    // 5: kivo.meta.HistoryPosition
-	(*ShardPosition)(nil),      // 6: kivo.meta.ShardPosition
-	(*Heartbeat)(nil),          // 7: kivo.meta.Heartbeat
-	(*HeartbeatReply)(nil),     // 8: kivo.meta.HeartbeatReply
-	(*ShardLease)(nil),         // 9: kivo.meta.ShardLease
-	(*Key)(nil),                // 10: kivo.meta.Key
-	(*Invalidation)(nil),       // 11: kivo.meta.Invalidation
-	(*Request)(nil),            // 12: kivo.meta.Request
-	(*Operation)(nil),          // 13: kivo.meta.Operation
-	(*OperationResult)(nil),    // 14: kivo.meta.OperationResult
-	(*Lookup)(nil),             // 15: kivo.meta.Lookup
-	(*GetInode)(nil),           // 16: kivo.meta.GetInode
-	(*ReadDirectory)(nil),      // 17: kivo.meta.ReadDirectory
-	(*GetExtents)(nil),         // 18: kivo.meta.GetExtents
-	(*GetXattrs)(nil),          // 19: kivo.meta.GetXattrs
-	(*GetUsage)(nil),           // 20: kivo.meta.GetUsage
-	(*Revalidate)(nil),         // 21: kivo.meta.Revalidate
-	(*InodeVersion)(nil),       // 22: kivo.meta.InodeVersion
-	(*Response)(nil),           // 23: kivo.meta.Response
-	(*NameState)(nil),          // 24: kivo.meta.NameState
-	(*InodeState)(nil),         // 25: kivo.meta.InodeState
-	(*LockEvent)(nil),          // 26: kivo.meta.LockEvent
-	(*WriteRecall)(nil),        // 27: kivo.meta.WriteRecall
-	(*AcquireWriteLease)(nil),  // 28: kivo.meta.AcquireWriteLease
-	(*NamespaceOperation)(nil), // 29: kivo.meta.NamespaceOperation
-	(*LockOperation)(nil),      // 30: kivo.meta.LockOperation
-	(*NamespaceResult)(nil),    // 31: kivo.meta.NamespaceResult
-	(*LockResult)(nil),         // 32: kivo.meta.LockResult
-	(*Xattr)(nil),              // 33: kivo.meta.Xattr
-	(*Usage)(nil),              // 34: kivo.meta.Usage
-	(*WriteLease)(nil),         // 35: kivo.meta.WriteLease
-	(*DirectoryEntry)(nil),     // 36: kivo.meta.DirectoryEntry
-	(*Attributes)(nil),         // 37: kivo.meta.Attributes
-	(*Extent)(nil),             // 38: kivo.meta.Extent
+	(*FirstLease)(nil),         // 4: kivo.meta.FirstLease
+	(*Acceptance)(nil),         // 5: kivo.meta.Acceptance
+	(*SessionToken)(nil),       // 6: kivo.meta.SessionToken
+	(*HistoryPosition)(nil),    // 7: kivo.meta.HistoryPosition
+	(*ShardPosition)(nil),      // 8: kivo.meta.ShardPosition
+	(*Heartbeat)(nil),          // 9: kivo.meta.Heartbeat
+	(*HeartbeatReply)(nil),     // 10: kivo.meta.HeartbeatReply
+	(*ShardLease)(nil),         // 11: kivo.meta.ShardLease
+	(*Key)(nil),                // 12: kivo.meta.Key
+	(*Invalidation)(nil),       // 13: kivo.meta.Invalidation
+	(*Request)(nil),            // 14: kivo.meta.Request
+	(*Operation)(nil),          // 15: kivo.meta.Operation
+	(*OperationResult)(nil),    // 16: kivo.meta.OperationResult
+	(*Lookup)(nil),             // 17: kivo.meta.Lookup
+	(*GetInode)(nil),           // 18: kivo.meta.GetInode
+	(*ReadDirectory)(nil),      // 19: kivo.meta.ReadDirectory
+	(*GetExtents)(nil),         // 20: kivo.meta.GetExtents
+	(*GetXattrs)(nil),          // 21: kivo.meta.GetXattrs
+	(*GetUsage)(nil),           // 22: kivo.meta.GetUsage
+	(*Revalidate)(nil),         // 23: kivo.meta.Revalidate
+	(*InodeVersion)(nil),       // 24: kivo.meta.InodeVersion
+	(*Response)(nil),           // 25: kivo.meta.Response
+	(*NameState)(nil),          // 26: kivo.meta.NameState
+	(*InodeState)(nil),         // 27: kivo.meta.InodeState
+	(*LockEvent)(nil),          // 28: kivo.meta.LockEvent
+	(*WriteRecall)(nil),        // 29: kivo.meta.WriteRecall
+	(*WriteLease)(nil),         // 30: kivo.meta.WriteLease
+	(*Attributes)(nil),         // 31: kivo.meta.Attributes
+	(*AcquireWriteLease)(nil),  // 32: kivo.meta.AcquireWriteLease
+	(*NamespaceOperation)(nil), // 33: kivo.meta.NamespaceOperation
+	(*LockOperation)(nil),      // 34: kivo.meta.LockOperation
+	(*NamespaceResult)(nil),    // 35: kivo.meta.NamespaceResult
+	(*LockResult)(nil),         // 36: kivo.meta.LockResult
+	(*Xattr)(nil),              // 37: kivo.meta.Xattr
+	(*Usage)(nil),              // 38: kivo.meta.Usage
+	(*DirectoryEntry)(nil),     // 39: kivo.meta.DirectoryEntry
+	(*Extent)(nil),             // 40: kivo.meta.Extent
 }
 var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
-	4,  // 0: kivo.meta.ClientFrame.attach:type_name -> kivo.meta.SessionToken
-	12, // 1: kivo.meta.ClientFrame.requests:type_name -> kivo.meta.Request
-	7,  // 2: kivo.meta.ClientFrame.heartbeat:type_name -> kivo.meta.Heartbeat
+	6,  // 0: kivo.meta.ClientFrame.attach:type_name -> kivo.meta.SessionToken
+	14, // 1: kivo.meta.ClientFrame.requests:type_name -> kivo.meta.Request
+	9,  // 2: kivo.meta.ClientFrame.heartbeat:type_name -> kivo.meta.Heartbeat
 	3,  // 3: kivo.meta.ServerFrame.messages:type_name -> kivo.meta.ServerMessage
-	23, // 4: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
-	11, // 5: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
-	8,  // 6: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
-	26, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
-	27, // 8: kivo.meta.ServerMessage.write_recall:type_name -> kivo.meta.WriteRecall
-	5,  // 9: kivo.meta.SessionToken.position:type_name -> kivo.meta.HistoryPosition
-	9,  // 10: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
-	10, // 11: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
-	6,  // 12: kivo.meta.Request.position:type_name -> kivo.meta.ShardPosition
-	13, // 13: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
-	15, // 14: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
-	16, // 15: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
-	17, // 16: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
-	18, // 17: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
-	19, // 18: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
-	21, // 19: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
-	20, // 20: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
-	28, // 21: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
-	29, // 22: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
-	30, // 23: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
-	31, // 24: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
-	32, // 25: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
-	24, // 26: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
-	22, // 27: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
-	0,  // 28: kivo.meta.Response.status:type_name -> kivo.meta.Status
-	24, // 29: kivo.meta.Response.names:type_name -> kivo.meta.NameState
-	25, // 30: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
-	14, // 31: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
-	33, // 32: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
-	34, // 33: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
-	35, // 34: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
-	6,  // 35: kivo.meta.Response.position:type_name -> kivo.meta.ShardPosition
-	36, // 36: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
-	37, // 37: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
-	38, // 38: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
-	1,  // 39: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
-	2,  // 40: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
-	40, // [40:41] is the sub-list for method output_type
-	39, // [39:40] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 4: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
+	13, // 5: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
+	10, // 6: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
+	28, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
+	29, // 8: kivo.meta.ServerMessage.write_recall:type_name -> kivo.meta.WriteRecall
+	4,  // 9: kivo.meta.ServerMessage.first_lease:type_name -> kivo.meta.FirstLease
+	5,  // 10: kivo.meta.ServerMessage.acceptance:type_name -> kivo.meta.Acceptance
+	30, // 11: kivo.meta.FirstLease.write_lease:type_name -> kivo.meta.WriteLease
+	31, // 12: kivo.meta.Acceptance.attributes:type_name -> kivo.meta.Attributes
+	7,  // 13: kivo.meta.SessionToken.position:type_name -> kivo.meta.HistoryPosition
+	11, // 14: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
+	12, // 15: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
+	8,  // 16: kivo.meta.Request.position:type_name -> kivo.meta.ShardPosition
+	15, // 17: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
+	17, // 18: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
+	18, // 19: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
+	19, // 20: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
+	20, // 21: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
+	21, // 22: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
+	23, // 23: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
+	22, // 24: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
+	32, // 25: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
+	33, // 26: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
+	34, // 27: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
+	35, // 28: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
+	36, // 29: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
+	26, // 30: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
+	24, // 31: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
+	0,  // 32: kivo.meta.Response.status:type_name -> kivo.meta.Status
+	26, // 33: kivo.meta.Response.names:type_name -> kivo.meta.NameState
+	27, // 34: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
+	16, // 35: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
+	37, // 36: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
+	38, // 37: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
+	30, // 38: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
+	8,  // 39: kivo.meta.Response.position:type_name -> kivo.meta.ShardPosition
+	39, // 40: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
+	31, // 41: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
+	40, // 42: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
+	1,  // 43: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
+	2,  // 44: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
+	44, // [44:45] is the sub-list for method output_type
+	43, // [43:44] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_metadata_proto_init() }
@@ -2366,8 +2581,10 @@ func file_internal_pb_metapb_metadata_proto_init() {
 		(*ServerMessage_HeartbeatReply)(nil),
 		(*ServerMessage_LockEvent)(nil),
 		(*ServerMessage_WriteRecall)(nil),
+		(*ServerMessage_FirstLease)(nil),
+		(*ServerMessage_Acceptance)(nil),
 	}
-	file_internal_pb_metapb_metadata_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_pb_metapb_metadata_proto_msgTypes[13].OneofWrappers = []any{
 		(*Request_Operation)(nil),
 		(*Request_Lookup)(nil),
 		(*Request_GetInode)(nil),
@@ -2378,7 +2595,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 		(*Request_GetUsage)(nil),
 		(*Request_AcquireWriteLease)(nil),
 	}
-	file_internal_pb_metapb_metadata_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_pb_metapb_metadata_proto_msgTypes[14].OneofWrappers = []any{
 		(*Operation_Namespace)(nil),
 		(*Operation_Lock)(nil),
 	}
@@ -2388,7 +2605,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_metadata_proto_rawDesc), len(file_internal_pb_metapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
