@@ -120,6 +120,9 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 	if command := entry.GetCommand(); command.GetFence() != nil || command.GetPurge() != nil {
 		replica.markFencedAttachments()
 	}
+	if entry.IsUnfrozen {
+		replica.expediteBlockedOperations()
+	}
 	replica.completeProposal(entry)
 }
 

@@ -13,7 +13,7 @@ import (
 // blockedRetryInterval is the longest time between two attempts of a blocked operation. Each keeps its waiter from expiring.
 const blockedRetryInterval = 200 * time.Millisecond
 
-// blockedOperation met an intent, an unconfirmed upload or a waiter, or applied before its predecessor.
+// blockedOperation met an intent, an unconfirmed upload, a waiter or the freeze of a snapshot, or applied before its predecessor.
 type blockedOperation struct {
 	*call
 	// waiter is nil unless the operation is in the shard's queues. It is then proposed again at its turn.
@@ -128,8 +128,15 @@ func (replica *Replica) isDecided(key volume.Key) bool {
 	return !namespace.IsBlocked(replica.store, key)
 }
 
+// expediteBlockedOperations makes the next retryBlockedOperations propose every blocked operation.
+func (replica *Replica) expediteBlockedOperations() {
+	for index := range replica.parked.operations {
+		replica.parked.operations[index].retryTime = time.Time{}
+	}
+}
+
 func (replica *Replica) retryBlockedOperations(now time.Time) {
-	if len(replica.parked.operations) == 0 {
+	if len(replica.parked.operations) == 0 || replica.state.Snapshots.IsFrozen() {
 		return
 	}
 	usage := namespace.GetUsage(replica.store)

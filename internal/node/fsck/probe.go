@@ -26,8 +26,9 @@ func AnswerProbe(store kv.Reader, request *fsckpb.ProbeRequest) *fsckpb.ProbeRes
 		}
 		response.EntryInodes = append(response.EntryInodes, entry.GetInode())
 	}
+	snapshots := namespace.LoadCatalog(store)
 	for _, chunk := range request.Chunks {
-		response.IsChunkReferenced = append(response.IsChunkReferenced, namespace.IsChunkReferenced(store, chunk))
+		response.IsChunkReferenced = append(response.IsChunkReferenced, snapshots.IsChunkNeeded(store, chunk))
 	}
 	return response
 }

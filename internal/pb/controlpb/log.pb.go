@@ -159,6 +159,7 @@ type Command struct {
 	//	*Command_Forget
 	//	*Command_Renew
 	//	*Command_ActivateVersion
+	//	*Command_Snapshot
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -332,6 +333,15 @@ func (x *Command) GetActivateVersion() uint32 {
 	return 0
 }
 
+func (x *Command) GetSnapshot() *SnapshotChange {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Snapshot); ok {
+			return x.Snapshot
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -391,6 +401,10 @@ type Command_ActivateVersion struct {
 	ActivateVersion uint32 `protobuf:"varint,21,opt,name=activate_version,json=activateVersion,proto3,oneof"`
 }
 
+type Command_Snapshot struct {
+	Snapshot *SnapshotChange `protobuf:"bytes,40,opt,name=snapshot,proto3,oneof"`
+}
+
 func (*Command_InitializeTokenKey) isCommand_Kind() {}
 
 func (*Command_Open) isCommand_Kind() {}
@@ -416,6 +430,8 @@ func (*Command_Forget) isCommand_Kind() {}
 func (*Command_Renew) isCommand_Kind() {}
 
 func (*Command_ActivateVersion) isCommand_Kind() {}
+
+func (*Command_Snapshot) isCommand_Kind() {}
 
 // OpenCommand opens a session, unless the previous one still exists. That one is then ended.
 type OpenCommand struct {
@@ -717,8 +733,10 @@ type CommandResult struct {
 	// The fields of ControlState after the command. A build of version 3 sets neither.
 	ClusterVersion uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	ActiveVersion  uint32 `protobuf:"varint,15,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The state after a SnapshotChange.
+	Snapshots     *SnapshotList `protobuf:"bytes,40,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -833,6 +851,13 @@ func (x *CommandResult) GetActiveVersion() uint32 {
 		return x.ActiveVersion
 	}
 	return 0
+}
+
+func (x *CommandResult) GetSnapshots() *SnapshotList {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
 }
 
 // Epoch is the commands of one Raft term. A restore makes terms and indexes repeat, but not the ID.
@@ -1190,7 +1215,7 @@ var File_internal_pb_controlpb_log_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\x1a!internal/pb/metapb/metadata.proto\"\xf9\x05\n" +
+	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\xb5\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12\x19\n" +
 	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x122\n" +
@@ -1209,7 +1234,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"clusterMap\x125\n" +
 	"\x06forget\x18\v \x01(\v2\x1b.kivo.control.ForgetCommandH\x00R\x06forget\x122\n" +
 	"\x05renew\x18\x14 \x01(\v2\x1a.kivo.control.RenewCommandH\x00R\x05renew\x12+\n" +
-	"\x10activate_version\x18\x15 \x01(\rH\x00R\x0factivateVersionB\x06\n" +
+	"\x10activate_version\x18\x15 \x01(\rH\x00R\x0factivateVersion\x12:\n" +
+	"\bsnapshot\x18( \x01(\v2\x1c.kivo.control.SnapshotChangeH\x00R\bsnapshotB\x06\n" +
 	"\x04kind\"\xeb\x01\n" +
 	"\vOpenCommand\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x124\n" +
@@ -1230,7 +1256,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
 	"MoveTicket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\x8c\x04\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xc6\x04\n" +
 	"\rCommandResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.kivo.control.OutcomeR\aoutcome\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12\x18\n" +
@@ -1244,7 +1270,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x10is_fence_stalled\x18\f \x01(\bR\x0eisFenceStalled\x123\n" +
 	"\x15unfenced_predecessors\x18\r \x03(\x04R\x14unfencedPredecessors\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12%\n" +
-	"\x0eactive_version\x18\x0f \x01(\rR\ractiveVersion\"J\n" +
+	"\x0eactive_version\x18\x0f \x01(\rR\ractiveVersion\x128\n" +
+	"\tsnapshots\x18( \x01(\v2\x1a.kivo.control.SnapshotListR\tsnapshots\"J\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -1316,8 +1343,10 @@ var file_internal_pb_controlpb_log_proto_goTypes = []any{
 	(*SessionRecord)(nil),          // 12: kivo.control.SessionRecord
 	(*RenewCommand)(nil),           // 13: kivo.control.RenewCommand
 	(*clusterpb.ClusterMap)(nil),   // 14: kivo.cluster.ClusterMap
-	(*ClientIdentity)(nil),         // 15: kivo.control.ClientIdentity
-	(*metapb.HistoryPosition)(nil), // 16: kivo.meta.HistoryPosition
+	(*SnapshotChange)(nil),         // 15: kivo.control.SnapshotChange
+	(*ClientIdentity)(nil),         // 16: kivo.control.ClientIdentity
+	(*metapb.HistoryPosition)(nil), // 17: kivo.meta.HistoryPosition
+	(*SnapshotList)(nil),           // 18: kivo.control.SnapshotList
 }
 var file_internal_pb_controlpb_log_proto_depIdxs = []int32{
 	3,  // 0: kivo.control.Command.open:type_name -> kivo.control.OpenCommand
@@ -1328,21 +1357,23 @@ var file_internal_pb_controlpb_log_proto_depIdxs = []int32{
 	14, // 5: kivo.control.Command.cluster_map:type_name -> kivo.cluster.ClusterMap
 	6,  // 6: kivo.control.Command.forget:type_name -> kivo.control.ForgetCommand
 	13, // 7: kivo.control.Command.renew:type_name -> kivo.control.RenewCommand
-	15, // 8: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
-	16, // 9: kivo.control.OpenCommand.position:type_name -> kivo.meta.HistoryPosition
-	0,  // 10: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
-	16, // 11: kivo.control.CommandResult.position:type_name -> kivo.meta.HistoryPosition
-	10, // 12: kivo.control.CommandResult.history:type_name -> kivo.control.History
-	9,  // 13: kivo.control.History.epochs:type_name -> kivo.control.Epoch
-	7,  // 14: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
-	9,  // 15: kivo.control.ControlState.epoch:type_name -> kivo.control.Epoch
-	1,  // 16: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
-	3,  // 17: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 8: kivo.control.Command.snapshot:type_name -> kivo.control.SnapshotChange
+	16, // 9: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
+	17, // 10: kivo.control.OpenCommand.position:type_name -> kivo.meta.HistoryPosition
+	0,  // 11: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
+	17, // 12: kivo.control.CommandResult.position:type_name -> kivo.meta.HistoryPosition
+	10, // 13: kivo.control.CommandResult.history:type_name -> kivo.control.History
+	18, // 14: kivo.control.CommandResult.snapshots:type_name -> kivo.control.SnapshotList
+	9,  // 15: kivo.control.History.epochs:type_name -> kivo.control.Epoch
+	7,  // 16: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
+	9,  // 17: kivo.control.ControlState.epoch:type_name -> kivo.control.Epoch
+	1,  // 18: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
+	3,  // 19: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_log_proto_init() }
@@ -1351,6 +1382,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 		return
 	}
 	file_internal_pb_controlpb_control_proto_init()
+	file_internal_pb_controlpb_snapshot_proto_init()
 	file_internal_pb_controlpb_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_InitializeTokenKey)(nil),
 		(*Command_Open)(nil),
@@ -1365,6 +1397,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 		(*Command_Forget)(nil),
 		(*Command_Renew)(nil),
 		(*Command_ActivateVersion)(nil),
+		(*Command_Snapshot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

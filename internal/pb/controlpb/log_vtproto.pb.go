@@ -133,7 +133,13 @@ func (m *Command_ClusterMap) CloneVT() isCommand_Kind {
 		return (*Command_ClusterMap)(nil)
 	}
 	r := new(Command_ClusterMap)
-	r.ClusterMap = m.ClusterMap.CloneVT()
+	if rhs := m.ClusterMap; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
+			r.ClusterMap = vtpb.CloneVT()
+		} else {
+			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
+		}
+	}
 	return r
 }
 
@@ -161,6 +167,15 @@ func (m *Command_ActivateVersion) CloneVT() isCommand_Kind {
 	}
 	r := new(Command_ActivateVersion)
 	r.ActivateVersion = m.ActivateVersion
+	return r
+}
+
+func (m *Command_Snapshot) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_Snapshot)(nil)
+	}
+	r := new(Command_Snapshot)
+	r.Snapshot = m.Snapshot.CloneVT()
 	return r
 }
 
@@ -283,6 +298,7 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.IsFenceStalled = m.IsFenceStalled
 	r.ClusterVersion = m.ClusterVersion
 	r.ActiveVersion = m.ActiveVersion
+	r.Snapshots = m.Snapshots.CloneVT()
 	if rhs := m.TokenKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -658,12 +674,24 @@ func (m *Command_ClusterMap) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.ClusterMap != nil {
-		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ClusterMap)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x52
 	} else {
@@ -735,6 +763,33 @@ func (m *Command_ActivateVersion) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0x1
 	i--
 	dAtA[i] = 0xa8
+	return len(dAtA) - i, nil
+}
+func (m *Command_Snapshot) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Snapshot != nil {
+		size, err := m.Snapshot.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *OpenCommand) MarshalVT() (dAtA []byte, err error) {
@@ -1052,6 +1107,18 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Snapshots != nil {
+		size, err := m.Snapshots.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.ActiveVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
@@ -1628,7 +1695,13 @@ func (m *Command_ClusterMap) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ClusterMap != nil {
-		l = m.ClusterMap.SizeVT()
+		if size, ok := interface{}(m.ClusterMap).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ClusterMap)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -1670,6 +1743,20 @@ func (m *Command_ActivateVersion) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.ActivateVersion))
+	return n
+}
+func (m *Command_Snapshot) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Snapshot != nil {
+		l = m.Snapshot.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
 	return n
 }
 func (m *OpenCommand) SizeVT() (n int) {
@@ -1820,6 +1907,10 @@ func (m *CommandResult) SizeVT() (n int) {
 	}
 	if m.ActiveVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
+	}
+	if m.Snapshots != nil {
+		l = m.Snapshots.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2321,13 +2412,29 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ClusterMap); ok {
-				if err := oneof.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.ClusterMap).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ClusterMap); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &clusterpb.ClusterMap{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Kind = &Command_ClusterMap{ClusterMap: v}
 			}
@@ -2463,6 +2570,47 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Kind = &Command_ActivateVersion{ActivateVersion: v}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshot", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_Snapshot); ok {
+				if err := oneof.Snapshot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SnapshotChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_Snapshot{Snapshot: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3579,6 +3727,42 @@ func (m *CommandResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Snapshots == nil {
+				m.Snapshots = &SnapshotList{}
+			}
+			if err := m.Snapshots.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -474,7 +474,7 @@ var File_internal_pb_controlpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\n" +
-	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a!internal/pb/metapb/metadata.proto\"\xc3\x01\n" +
+	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\xc3\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\x126\n" +
@@ -502,7 +502,7 @@ const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\vNodeVersion\x12+\n" +
 	"\x11supported_version\x18\x01 \x01(\rR\x10supportedVersion\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion2\xb1\x04\n" +
+	"mapVersion2\x88\x05\n" +
 	"\vControlPeer\x12=\n" +
 	"\aExecute\x12\x15.kivo.control.Command\x1a\x1b.kivo.control.CommandResult\x12M\n" +
 	"\rRenewSessions\x12\x1a.kivo.control.RenewalBatch\x1a .kivo.control.RenewalBatchResult\x12P\n" +
@@ -510,7 +510,8 @@ const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\x0eListCandidates\x12\x1e.kivo.control.CandidateRequest\x1a\x1b.kivo.control.CandidatePage\x12U\n" +
 	"\fListSessions\x12!.kivo.control.ListSessionsRequest\x1a\".kivo.control.ListSessionsResponse\x12M\n" +
 	"\x0eListShardLocks\x12\x1a.kivo.control.ShardRequest\x1a\x1f.kivo.control.ListLocksResponse\x12M\n" +
-	"\x0eGetNodeVersion\x12 .kivo.control.NodeVersionRequest\x1a\x19.kivo.control.NodeVersionB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
+	"\x0eGetNodeVersion\x12 .kivo.control.NodeVersionRequest\x1a\x19.kivo.control.NodeVersion\x12U\n" +
+	"\x0fAttemptSnapshot\x12#.kivo.control.CreateSnapshotRequest\x1a\x1d.kivo.control.SnapshotAttemptB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
 
 var (
 	file_internal_pb_controlpb_peer_proto_rawDescOnce sync.Once
@@ -541,10 +542,12 @@ var file_internal_pb_controlpb_peer_proto_goTypes = []any{
 	(*Command)(nil),                // 12: kivo.control.Command
 	(*CandidateRequest)(nil),       // 13: kivo.control.CandidateRequest
 	(*ListSessionsRequest)(nil),    // 14: kivo.control.ListSessionsRequest
-	(*CommandResult)(nil),          // 15: kivo.control.CommandResult
-	(*CandidatePage)(nil),          // 16: kivo.control.CandidatePage
-	(*ListSessionsResponse)(nil),   // 17: kivo.control.ListSessionsResponse
-	(*ListLocksResponse)(nil),      // 18: kivo.control.ListLocksResponse
+	(*CreateSnapshotRequest)(nil),  // 15: kivo.control.CreateSnapshotRequest
+	(*CommandResult)(nil),          // 16: kivo.control.CommandResult
+	(*CandidatePage)(nil),          // 17: kivo.control.CandidatePage
+	(*ListSessionsResponse)(nil),   // 18: kivo.control.ListSessionsResponse
+	(*ListLocksResponse)(nil),      // 19: kivo.control.ListLocksResponse
+	(*SnapshotAttempt)(nil),        // 20: kivo.control.SnapshotAttempt
 }
 var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	9,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
@@ -560,15 +563,17 @@ var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	14, // 10: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
 	4,  // 11: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
 	7,  // 12: kivo.control.ControlPeer.GetNodeVersion:input_type -> kivo.control.NodeVersionRequest
-	15, // 13: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
-	3,  // 14: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
-	6,  // 15: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
-	16, // 16: kivo.control.ControlPeer.ListCandidates:output_type -> kivo.control.CandidatePage
-	17, // 17: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	18, // 18: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
-	8,  // 19: kivo.control.ControlPeer.GetNodeVersion:output_type -> kivo.control.NodeVersion
-	13, // [13:20] is the sub-list for method output_type
-	6,  // [6:13] is the sub-list for method input_type
+	15, // 13: kivo.control.ControlPeer.AttemptSnapshot:input_type -> kivo.control.CreateSnapshotRequest
+	16, // 14: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
+	3,  // 15: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
+	6,  // 16: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
+	17, // 17: kivo.control.ControlPeer.ListCandidates:output_type -> kivo.control.CandidatePage
+	18, // 18: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	19, // 19: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
+	8,  // 20: kivo.control.ControlPeer.GetNodeVersion:output_type -> kivo.control.NodeVersion
+	20, // 21: kivo.control.ControlPeer.AttemptSnapshot:output_type -> kivo.control.SnapshotAttempt
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -582,6 +587,7 @@ func file_internal_pb_controlpb_peer_proto_init() {
 	file_internal_pb_controlpb_admin_proto_init()
 	file_internal_pb_controlpb_control_proto_init()
 	file_internal_pb_controlpb_log_proto_init()
+	file_internal_pb_controlpb_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -26,6 +26,7 @@ const (
 	ControlPeer_ListSessions_FullMethodName      = "/kivo.control.ControlPeer/ListSessions"
 	ControlPeer_ListShardLocks_FullMethodName    = "/kivo.control.ControlPeer/ListShardLocks"
 	ControlPeer_GetNodeVersion_FullMethodName    = "/kivo.control.ControlPeer/GetNodeVersion"
+	ControlPeer_AttemptSnapshot_FullMethodName   = "/kivo.control.ControlPeer/AttemptSnapshot"
 )
 
 // ControlPeerClient is the client API for ControlPeer service.
@@ -44,6 +45,8 @@ type ControlPeerClient interface {
 	ListShardLocks(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*ListLocksResponse, error)
 	// A build of version 3 answers UNIMPLEMENTED.
 	GetNodeVersion(ctx context.Context, in *NodeVersionRequest, opts ...grpc.CallOption) (*NodeVersion, error)
+	// Makes one attempt, or joins the attempt with the request's nonce. Needs cluster version 4.
+	AttemptSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*SnapshotAttempt, error)
 }
 
 type controlPeerClient struct {
@@ -124,6 +127,16 @@ func (c *controlPeerClient) GetNodeVersion(ctx context.Context, in *NodeVersionR
 	return out, nil
 }
 
+func (c *controlPeerClient) AttemptSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*SnapshotAttempt, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SnapshotAttempt)
+	err := c.cc.Invoke(ctx, ControlPeer_AttemptSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlPeerServer is the server API for ControlPeer service.
 // All implementations must embed UnimplementedControlPeerServer
 // for forward compatibility.
@@ -140,6 +153,8 @@ type ControlPeerServer interface {
 	ListShardLocks(context.Context, *ShardRequest) (*ListLocksResponse, error)
 	// A build of version 3 answers UNIMPLEMENTED.
 	GetNodeVersion(context.Context, *NodeVersionRequest) (*NodeVersion, error)
+	// Makes one attempt, or joins the attempt with the request's nonce. Needs cluster version 4.
+	AttemptSnapshot(context.Context, *CreateSnapshotRequest) (*SnapshotAttempt, error)
 	mustEmbedUnimplementedControlPeerServer()
 }
 
@@ -170,6 +185,9 @@ func (UnimplementedControlPeerServer) ListShardLocks(context.Context, *ShardRequ
 }
 func (UnimplementedControlPeerServer) GetNodeVersion(context.Context, *NodeVersionRequest) (*NodeVersion, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetNodeVersion not implemented")
+}
+func (UnimplementedControlPeerServer) AttemptSnapshot(context.Context, *CreateSnapshotRequest) (*SnapshotAttempt, error) {
+	return nil, status.Error(codes.Unimplemented, "method AttemptSnapshot not implemented")
 }
 func (UnimplementedControlPeerServer) mustEmbedUnimplementedControlPeerServer() {}
 func (UnimplementedControlPeerServer) testEmbeddedByValue()                     {}
@@ -318,6 +336,24 @@ func _ControlPeer_GetNodeVersion_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControlPeer_AttemptSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlPeerServer).AttemptSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlPeer_AttemptSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlPeerServer).AttemptSnapshot(ctx, req.(*CreateSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControlPeer_ServiceDesc is the grpc.ServiceDesc for ControlPeer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -352,6 +388,10 @@ var ControlPeer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetNodeVersion",
 			Handler:    _ControlPeer_GetNodeVersion_Handler,
+		},
+		{
+			MethodName: "AttemptSnapshot",
+			Handler:    _ControlPeer_AttemptSnapshot_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

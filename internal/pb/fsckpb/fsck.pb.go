@@ -120,8 +120,10 @@ func (x *ChunkList) GetChunks() []*metapb.ChunkReference {
 }
 
 type ScanRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// If set, the scan checks this snapshot in place of the live volume.
+	Snapshot      *metapb.SnapshotID `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,13 @@ func (x *ScanRequest) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetSnapshot() *metapb.SnapshotID {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
 }
 
 // Findings is a part of the result of a scan: the shard's own faults, and the
@@ -440,9 +449,11 @@ func (x *RemotelyLinkedInode) GetRemoteParent() uint64 {
 }
 
 type FileChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	Chunk         *metapb.ChunkReference `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Chunk *metapb.ChunkReference `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// Only snapshots need the chunk.
+	IsRetained    bool `protobuf:"varint,3,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +500,13 @@ func (x *FileChunk) GetChunk() *metapb.ChunkReference {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *FileChunk) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
 }
 
 type Totals struct {
@@ -551,8 +569,10 @@ type ProbeRequest struct {
 	AllowsStale bool     `protobuf:"varint,2,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
 	Inodes      []uint64 `protobuf:"fixed64,3,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
 	// entry.name and directory are used.
-	Entries       []*RemoteEntry           `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	Chunks        []*metapb.ChunkReference `protobuf:"bytes,5,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Entries []*RemoteEntry           `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Chunks  []*metapb.ChunkReference `protobuf:"bytes,5,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// If set, inodes and entries are read from this snapshot.
+	Snapshot      *metapb.SnapshotID `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +642,13 @@ func (x *ProbeRequest) GetChunks() []*metapb.ChunkReference {
 	return nil
 }
 
+func (x *ProbeRequest) GetSnapshot() *metapb.SnapshotID {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Usage.index.
@@ -629,8 +656,9 @@ type ProbeResponse struct {
 	// One for each item of the request.
 	Inodes []*InodeState `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`
 	// The inode that each name holds, or 0 if it is absent or undecided.
-	EntryInodes       []uint64 `protobuf:"fixed64,3,rep,packed,name=entry_inodes,json=entryInodes,proto3" json:"entry_inodes,omitempty"`
-	IsChunkReferenced []bool   `protobuf:"varint,4,rep,packed,name=is_chunk_referenced,json=isChunkReferenced,proto3" json:"is_chunk_referenced,omitempty"`
+	EntryInodes []uint64 `protobuf:"fixed64,3,rep,packed,name=entry_inodes,json=entryInodes,proto3" json:"entry_inodes,omitempty"`
+	// A file or a snapshot needs the chunk.
+	IsChunkReferenced []bool `protobuf:"varint,4,rep,packed,name=is_chunk_referenced,json=isChunkReferenced,proto3" json:"is_chunk_referenced,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -750,14 +778,15 @@ var File_internal_pb_fsckpb_fsck_proto protoreflect.FileDescriptor
 
 const file_internal_pb_fsckpb_fsck_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/pb/fsckpb/fsck.proto\x12\tkivo.fsck\x1a\"internal/pb/metapb/namespace.proto\"P\n" +
+	"\x1dinternal/pb/fsckpb/fsck.proto\x12\tkivo.fsck\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\"P\n" +
 	"\rChunksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
 	"\x10placement_groups\x18\x02 \x03(\rR\x0fplacementGroups\">\n" +
 	"\tChunkList\x121\n" +
-	"\x06chunks\x18\x01 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06chunks\"#\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06chunks\"V\n" +
 	"\vScanRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xd3\x02\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x15.kivo.meta.SnapshotIDR\bsnapshot\"\xd3\x02\n" +
 	"\bFindings\x12.\n" +
 	"\bproblems\x18\x01 \x03(\v2\x12.kivo.fsck.ProblemR\bproblems\x12=\n" +
 	"\x0eremote_entries\x18\x02 \x03(\v2\x16.kivo.fsck.RemoteEntryR\rremoteEntries\x12T\n" +
@@ -776,19 +805,22 @@ const file_internal_pb_fsckpb_fsck_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12*\n" +
 	"\x11remote_link_count\x18\x03 \x01(\rR\x0fremoteLinkCount\x12#\n" +
-	"\rremote_parent\x18\x04 \x01(\x06R\fremoteParent\"R\n" +
+	"\rremote_parent\x18\x04 \x01(\x06R\fremoteParent\"s\n" +
 	"\tFileChunk\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12/\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x19.kivo.meta.ChunkReferenceR\x05chunk\"Y\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x19.kivo.meta.ChunkReferenceR\x05chunk\x12\x1f\n" +
+	"\vis_retained\x18\x03 \x01(\bR\n" +
+	"isRetained\"Y\n" +
 	"\x06Totals\x12&\n" +
 	"\x05usage\x18\x01 \x01(\v2\x10.kivo.meta.UsageR\x05usage\x12'\n" +
-	"\x0fdirectory_count\x18\x02 \x01(\x04R\x0edirectoryCount\"\xc4\x01\n" +
+	"\x0fdirectory_count\x18\x02 \x01(\x04R\x0edirectoryCount\"\xf7\x01\n" +
 	"\fProbeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fallows_stale\x18\x02 \x01(\bR\vallowsStale\x12\x16\n" +
 	"\x06inodes\x18\x03 \x03(\x06R\x06inodes\x120\n" +
 	"\aentries\x18\x04 \x03(\v2\x16.kivo.fsck.RemoteEntryR\aentries\x121\n" +
-	"\x06chunks\x18\x05 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06chunks\"\xa7\x01\n" +
+	"\x06chunks\x18\x05 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06chunks\x121\n" +
+	"\bsnapshot\x18\x06 \x01(\v2\x15.kivo.meta.SnapshotIDR\bsnapshot\"\xa7\x01\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12-\n" +
 	"\x06inodes\x18\x02 \x03(\v2\x15.kivo.fsck.InodeStateR\x06inodes\x12!\n" +
@@ -834,35 +866,38 @@ var file_internal_pb_fsckpb_fsck_proto_goTypes = []any{
 	(*ProbeResponse)(nil),         // 10: kivo.fsck.ProbeResponse
 	(*InodeState)(nil),            // 11: kivo.fsck.InodeState
 	(*metapb.ChunkReference)(nil), // 12: kivo.meta.ChunkReference
-	(*metapb.DirectoryEntry)(nil), // 13: kivo.meta.DirectoryEntry
-	(*metapb.Usage)(nil),          // 14: kivo.meta.Usage
-	(*metapb.Attributes)(nil),     // 15: kivo.meta.Attributes
+	(*metapb.SnapshotID)(nil),     // 13: kivo.meta.SnapshotID
+	(*metapb.DirectoryEntry)(nil), // 14: kivo.meta.DirectoryEntry
+	(*metapb.Usage)(nil),          // 15: kivo.meta.Usage
+	(*metapb.Attributes)(nil),     // 16: kivo.meta.Attributes
 }
 var file_internal_pb_fsckpb_fsck_proto_depIdxs = []int32{
 	12, // 0: kivo.fsck.ChunkList.chunks:type_name -> kivo.meta.ChunkReference
-	4,  // 1: kivo.fsck.Findings.problems:type_name -> kivo.fsck.Problem
-	5,  // 2: kivo.fsck.Findings.remote_entries:type_name -> kivo.fsck.RemoteEntry
-	6,  // 3: kivo.fsck.Findings.remotely_linked_inodes:type_name -> kivo.fsck.RemotelyLinkedInode
-	7,  // 4: kivo.fsck.Findings.chunks:type_name -> kivo.fsck.FileChunk
-	8,  // 5: kivo.fsck.Findings.totals:type_name -> kivo.fsck.Totals
-	13, // 6: kivo.fsck.RemoteEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	12, // 7: kivo.fsck.FileChunk.chunk:type_name -> kivo.meta.ChunkReference
-	14, // 8: kivo.fsck.Totals.usage:type_name -> kivo.meta.Usage
-	5,  // 9: kivo.fsck.ProbeRequest.entries:type_name -> kivo.fsck.RemoteEntry
-	12, // 10: kivo.fsck.ProbeRequest.chunks:type_name -> kivo.meta.ChunkReference
-	11, // 11: kivo.fsck.ProbeResponse.inodes:type_name -> kivo.fsck.InodeState
-	15, // 12: kivo.fsck.InodeState.attributes:type_name -> kivo.meta.Attributes
-	2,  // 13: kivo.fsck.Inspection.ScanShard:input_type -> kivo.fsck.ScanRequest
-	9,  // 14: kivo.fsck.Inspection.Probe:input_type -> kivo.fsck.ProbeRequest
-	0,  // 15: kivo.fsck.Inspection.ListChunks:input_type -> kivo.fsck.ChunksRequest
-	3,  // 16: kivo.fsck.Inspection.ScanShard:output_type -> kivo.fsck.Findings
-	10, // 17: kivo.fsck.Inspection.Probe:output_type -> kivo.fsck.ProbeResponse
-	1,  // 18: kivo.fsck.Inspection.ListChunks:output_type -> kivo.fsck.ChunkList
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 1: kivo.fsck.ScanRequest.snapshot:type_name -> kivo.meta.SnapshotID
+	4,  // 2: kivo.fsck.Findings.problems:type_name -> kivo.fsck.Problem
+	5,  // 3: kivo.fsck.Findings.remote_entries:type_name -> kivo.fsck.RemoteEntry
+	6,  // 4: kivo.fsck.Findings.remotely_linked_inodes:type_name -> kivo.fsck.RemotelyLinkedInode
+	7,  // 5: kivo.fsck.Findings.chunks:type_name -> kivo.fsck.FileChunk
+	8,  // 6: kivo.fsck.Findings.totals:type_name -> kivo.fsck.Totals
+	14, // 7: kivo.fsck.RemoteEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	12, // 8: kivo.fsck.FileChunk.chunk:type_name -> kivo.meta.ChunkReference
+	15, // 9: kivo.fsck.Totals.usage:type_name -> kivo.meta.Usage
+	5,  // 10: kivo.fsck.ProbeRequest.entries:type_name -> kivo.fsck.RemoteEntry
+	12, // 11: kivo.fsck.ProbeRequest.chunks:type_name -> kivo.meta.ChunkReference
+	13, // 12: kivo.fsck.ProbeRequest.snapshot:type_name -> kivo.meta.SnapshotID
+	11, // 13: kivo.fsck.ProbeResponse.inodes:type_name -> kivo.fsck.InodeState
+	16, // 14: kivo.fsck.InodeState.attributes:type_name -> kivo.meta.Attributes
+	2,  // 15: kivo.fsck.Inspection.ScanShard:input_type -> kivo.fsck.ScanRequest
+	9,  // 16: kivo.fsck.Inspection.Probe:input_type -> kivo.fsck.ProbeRequest
+	0,  // 17: kivo.fsck.Inspection.ListChunks:input_type -> kivo.fsck.ChunksRequest
+	3,  // 18: kivo.fsck.Inspection.ScanShard:output_type -> kivo.fsck.Findings
+	10, // 19: kivo.fsck.Inspection.Probe:output_type -> kivo.fsck.ProbeResponse
+	1,  // 20: kivo.fsck.Inspection.ListChunks:output_type -> kivo.fsck.ChunkList
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_fsckpb_fsck_proto_init() }

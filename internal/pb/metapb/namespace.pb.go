@@ -592,12 +592,14 @@ func (x *ChunkReference) GetInode() uint64 {
 
 // Extent is a byte range of a file. Exactly one of chunk and inline_data is set.
 type Extent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
-	Chunk         *ChunkReference        `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	ChunkOffset   uint32                 `protobuf:"varint,4,opt,name=chunk_offset,json=chunkOffset,proto3" json:"chunk_offset,omitempty"`
-	InlineData    []byte                 `protobuf:"bytes,5,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Offset      uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length      uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Chunk       *ChunkReference        `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	ChunkOffset uint32                 `protobuf:"varint,4,opt,name=chunk_offset,json=chunkOffset,proto3" json:"chunk_offset,omitempty"`
+	InlineData  []byte                 `protobuf:"bytes,5,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
+	// The epoch in which the shard stored this row, or 0 if it kept no snapshot then.
+	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,13 +669,22 @@ func (x *Extent) GetInlineData() []byte {
 	return nil
 }
 
+func (x *Extent) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type DirectoryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Inode uint64                 `protobuf:"fixed64,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	// The S_IFMT bits of the inode's mode.
-	Type          uint32      `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
-	Origin        EntryOrigin `protobuf:"varint,4,opt,name=origin,proto3,enum=kivo.meta.EntryOrigin" json:"origin,omitempty"`
+	Type   uint32      `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
+	Origin EntryOrigin `protobuf:"varint,4,opt,name=origin,proto3,enum=kivo.meta.EntryOrigin" json:"origin,omitempty"`
+	// The epoch in which the shard stored this row, or 0 if it kept no snapshot then.
+	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +745,13 @@ func (x *DirectoryEntry) GetOrigin() EntryOrigin {
 		return x.Origin
 	}
 	return EntryOrigin_ENTRY_ORIGIN_EXCLUSIVE
+}
+
+func (x *DirectoryEntry) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type Xattr struct {
@@ -2945,7 +2963,9 @@ type QueueItem struct {
 	Chunks       []*ChunkReference `protobuf:"bytes,7,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	Range        *LayerRange       `protobuf:"bytes,8,opt,name=range,proto3" json:"range,omitempty"`
 	// An estimate of the bytes that rewriting frees.
-	DeadSize      uint64 `protobuf:"varint,9,opt,name=dead_size,json=deadSize,proto3" json:"dead_size,omitempty"`
+	DeadSize uint64 `protobuf:"varint,9,opt,name=dead_size,json=deadSize,proto3" json:"dead_size,omitempty"`
+	// The epoch in which an erased range left its file, as in InodeRecord.
+	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3043,6 +3063,13 @@ func (x *QueueItem) GetDeadSize() uint64 {
 	return 0
 }
 
+func (x *QueueItem) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // LayerRange is the byte range [start, end) of one layer of a file's extents.
 type LayerRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3116,7 +3143,7 @@ type NamespaceCommand struct {
 	Completions []*QueueItem `protobuf:"bytes,4,rep,name=completions,proto3" json:"completions,omitempty"`
 	// Raises Usage.deleted_garbage_index.
 	DeletedGarbageIndex uint64 `protobuf:"varint,5,opt,name=deleted_garbage_index,json=deletedGarbageIndex,proto3" json:"deleted_garbage_index,omitempty"`
-	// Yields whether each chunk is referenced. One that is not can never be
+	// Yields whether a file or a snapshot needs each chunk. One that none needs can never be
 	// referenced afterwards, nor can unreferenced chunks of its session with lower counters.
 	Sweeps []*ChunkReference `protobuf:"bytes,6,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
 	// Reserves this many chunk counters for merges and rewrites.
@@ -3585,8 +3612,10 @@ type InodeRecord struct {
 	Writers []*Writer `protobuf:"bytes,22,rep,name=writers,proto3" json:"writers,omitempty"`
 	// The highest token of a truncation to 0. Needs cluster version 4.
 	ReplacementToken uint64 `protobuf:"varint,23,opt,name=replacement_token,json=replacementToken,proto3" json:"replacement_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The epoch in which the shard stored this row, or 0 if it kept no snapshot then.
+	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InodeRecord) Reset() {
@@ -3752,6 +3781,13 @@ func (x *InodeRecord) GetReplacementToken() uint64 {
 	return 0
 }
 
+func (x *InodeRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type PendingWrite struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Index                uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -3828,8 +3864,10 @@ type UndoRecord struct {
 	Writers []*Writer `protobuf:"bytes,7,rep,name=writers,proto3" json:"writers,omitempty"`
 	// The previous InodeRecord.replacement_token, if the Write raised it.
 	ReplacementToken *uint64 `protobuf:"varint,8,opt,name=replacement_token,json=replacementToken,proto3,oneof" json:"replacement_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The epoch of the Write, as in InodeRecord.
+	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UndoRecord) Reset() {
@@ -3914,6 +3952,13 @@ func (x *UndoRecord) GetWriters() []*Writer {
 func (x *UndoRecord) GetReplacementToken() uint64 {
 	if x != nil && x.ReplacementToken != nil {
 		return *x.ReplacementToken
+	}
+	return 0
+}
+
+func (x *UndoRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -4458,19 +4503,21 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x0fplacement_group\x18\x03 \x01(\rR\x0eplacementGroup\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\rR\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x14\n" +
-	"\x05inode\x18\x06 \x01(\x06R\x05inode\"\xad\x01\n" +
+	"\x05inode\x18\x06 \x01(\x06R\x05inode\"\xc3\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12/\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x19.kivo.meta.ChunkReferenceR\x05chunk\x12!\n" +
 	"\fchunk_offset\x18\x04 \x01(\rR\vchunkOffset\x12\x1f\n" +
 	"\vinline_data\x18\x05 \x01(\fR\n" +
-	"inlineData\"~\n" +
+	"inlineData\x12\x14\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch\"\x94\x01\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12.\n" +
-	"\x06origin\x18\x04 \x01(\x0e2\x16.kivo.meta.EntryOriginR\x06origin\"1\n" +
+	"\x06origin\x18\x04 \x01(\x0e2\x16.kivo.meta.EntryOriginR\x06origin\x12\x14\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xc4\x03\n" +
@@ -4657,7 +4704,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x15deleted_garbage_index\x18\x05 \x01(\x04R\x13deletedGarbageIndex\x12#\n" +
 	"\rmerge_counter\x18\x06 \x01(\x04R\fmergeCounter\x12!\n" +
 	"\fwaiter_count\x18\x1e \x01(\x04R\vwaiterCount\x12!\n" +
-	"\fwaiter_clock\x18\x1f \x01(\x04R\vwaiterClock\"\xd8\x02\n" +
+	"\fwaiter_clock\x18\x1f \x01(\x04R\vwaiterClock\"\xee\x02\n" +
 	"\tQueueItem\x12&\n" +
 	"\x05queue\x18\x01 \x01(\x0e2\x10.kivo.meta.QueueR\x05queue\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -4667,7 +4714,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\fparticipants\x18\x06 \x03(\rR\fparticipants\x121\n" +
 	"\x06chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06chunks\x12+\n" +
 	"\x05range\x18\b \x01(\v2\x15.kivo.meta.LayerRangeR\x05range\x12\x1b\n" +
-	"\tdead_size\x18\t \x01(\x04R\bdeadSize\"J\n" +
+	"\tdead_size\x18\t \x01(\x04R\bdeadSize\x12\x14\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch\"J\n" +
 	"\n" +
 	"LayerRange\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\x04R\x05layer\x12\x14\n" +
@@ -4706,7 +4754,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xae\x06\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xc4\x06\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -4735,11 +4783,12 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vnext_parent\x18\x15 \x01(\x06R\n" +
 	"nextParent\x12+\n" +
 	"\awriters\x18\x16 \x03(\v2\x11.kivo.meta.WriterR\awriters\x12+\n" +
-	"\x11replacement_token\x18\x17 \x01(\x04R\x10replacementToken\"v\n" +
+	"\x11replacement_token\x18\x17 \x01(\x04R\x10replacementToken\x12\x14\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
-	"\x16has_unconfirmed_chunks\x18\x03 \x01(\bR\x14hasUnconfirmedChunks\"\x92\x03\n" +
+	"\x16has_unconfirmed_chunks\x18\x03 \x01(\bR\x14hasUnconfirmedChunks\"\xa8\x03\n" +
 	"\n" +
 	"UndoRecord\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x125\n" +
@@ -4750,7 +4799,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\rerased_ranges\x18\x05 \x03(\v2\x15.kivo.meta.LayerRangeR\ferasedRanges\x12&\n" +
 	"\x0fhad_lost_writes\x18\x06 \x01(\bR\rhadLostWrites\x12+\n" +
 	"\awriters\x18\a \x03(\v2\x11.kivo.meta.WriterR\awriters\x120\n" +
-	"\x11replacement_token\x18\b \x01(\x04H\x00R\x10replacementToken\x88\x01\x01B\x14\n" +
+	"\x11replacement_token\x18\b \x01(\x04H\x00R\x10replacementToken\x88\x01\x01\x12\x14\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epochB\x14\n" +
 	"\x12_replacement_token\"j\n" +
 	"\fExtentChange\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\x04R\x05layer\x12)\n" +

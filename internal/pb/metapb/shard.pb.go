@@ -502,6 +502,7 @@ type Command struct {
 	//	*Command_Purge
 	//	*Command_SetRecord
 	//	*Command_RaiseVersion
+	//	*Command_Snapshot
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -589,6 +590,15 @@ func (x *Command) GetRaiseVersion() uint32 {
 	return 0
 }
 
+func (x *Command) GetSnapshot() *SnapshotCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Snapshot); ok {
+			return x.Snapshot
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -614,6 +624,10 @@ type Command_RaiseVersion struct {
 	RaiseVersion uint32 `protobuf:"varint,15,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
 }
 
+type Command_Snapshot struct {
+	Snapshot *SnapshotCommand `protobuf:"bytes,40,opt,name=snapshot,proto3,oneof"`
+}
+
 func (*Command_Namespace) isCommand_Kind() {}
 
 func (*Command_Fence) isCommand_Kind() {}
@@ -623,6 +637,8 @@ func (*Command_Purge) isCommand_Kind() {}
 func (*Command_SetRecord) isCommand_Kind() {}
 
 func (*Command_RaiseVersion) isCommand_Kind() {}
+
+func (*Command_Snapshot) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -671,8 +687,9 @@ func (x *SessionList) GetSessions() []uint64 {
 type CommandResult struct {
 	state     protoimpl.MessageState  `protogen:"open.v1"`
 	Namespace *NamespaceCommandResult `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	// A Linux errno, or 0.
-	Errno         uint32 `protobuf:"varint,2,opt,name=errno,proto3" json:"errno,omitempty"`
+	// A Linux errno, or 0. A shard that is frozen for a snapshot fails a NamespaceCommand with EAGAIN.
+	Errno         uint32          `protobuf:"varint,2,opt,name=errno,proto3" json:"errno,omitempty"`
+	Snapshot      *SnapshotResult `protobuf:"bytes,40,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +736,13 @@ func (x *CommandResult) GetErrno() uint32 {
 		return x.Errno
 	}
 	return 0
+}
+
+func (x *CommandResult) GetSnapshot() *SnapshotResult {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
 }
 
 type ExecuteRequest struct {
@@ -2472,7 +2496,7 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xe9\a\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\x1a$internal/pb/metapb/write_lease.proto\"\xe9\a\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2502,20 +2526,22 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x0e_client_region\"`\n" +
 	"\x12UploadConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
-	"\x06upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadR\x06upload\"\x8c\x02\n" +
+	"\x06upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadR\x06upload\"\xc6\x02\n" +
 	"\aCommand\x12;\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1b.kivo.meta.NamespaceCommandH\x00R\tnamespace\x12.\n" +
 	"\x05fence\x18\x02 \x01(\v2\x16.kivo.meta.SessionListH\x00R\x05fence\x12.\n" +
 	"\x05purge\x18\x03 \x01(\v2\x16.kivo.meta.SessionListH\x00R\x05purge\x125\n" +
 	"\n" +
 	"set_record\x18\x04 \x01(\v2\x14.kivo.meta.SetRecordH\x00R\tsetRecord\x12%\n" +
-	"\rraise_version\x18\x0f \x01(\rH\x00R\fraiseVersionB\x06\n" +
+	"\rraise_version\x18\x0f \x01(\rH\x00R\fraiseVersion\x128\n" +
+	"\bsnapshot\x18( \x01(\v2\x1a.kivo.meta.SnapshotCommandH\x00R\bsnapshotB\x06\n" +
 	"\x04kind\")\n" +
 	"\vSessionList\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x04R\bsessions\"f\n" +
+	"\bsessions\x18\x01 \x03(\x04R\bsessions\"\x9d\x01\n" +
 	"\rCommandResult\x12?\n" +
 	"\tnamespace\x18\x01 \x01(\v2!.kivo.meta.NamespaceCommandResultR\tnamespace\x12\x14\n" +
-	"\x05errno\x18\x02 \x01(\rR\x05errno\"T\n" +
+	"\x05errno\x18\x02 \x01(\rR\x05errno\x125\n" +
+	"\bsnapshot\x18( \x01(\v2\x19.kivo.meta.SnapshotResultR\bsnapshot\"T\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\"\xb4\x01\n" +
@@ -2730,11 +2756,13 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*YieldLocks)(nil),             // 37: kivo.meta.YieldLocks
 	(*ConfirmUpload)(nil),          // 38: kivo.meta.ConfirmUpload
 	(*NamespaceCommand)(nil),       // 39: kivo.meta.NamespaceCommand
-	(*NamespaceCommandResult)(nil), // 40: kivo.meta.NamespaceCommandResult
-	(*Key)(nil),                    // 41: kivo.meta.Key
-	(*Lookup)(nil),                 // 42: kivo.meta.Lookup
-	(*ListWriteLeasesRequest)(nil), // 43: kivo.meta.ListWriteLeasesRequest
-	(*WriteLeaseListing)(nil),      // 44: kivo.meta.WriteLeaseListing
+	(*SnapshotCommand)(nil),        // 40: kivo.meta.SnapshotCommand
+	(*NamespaceCommandResult)(nil), // 41: kivo.meta.NamespaceCommandResult
+	(*SnapshotResult)(nil),         // 42: kivo.meta.SnapshotResult
+	(*Key)(nil),                    // 43: kivo.meta.Key
+	(*Lookup)(nil),                 // 44: kivo.meta.Lookup
+	(*ListWriteLeasesRequest)(nil), // 45: kivo.meta.ListWriteLeasesRequest
+	(*WriteLeaseListing)(nil),      // 46: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.LogEntry.upload_confirmations:type_name -> kivo.meta.UploadConfirmation
@@ -2753,49 +2781,51 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	5,  // 13: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
 	5,  // 14: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
 	20, // 15: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	40, // 16: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	4,  // 17: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	41, // 18: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	42, // 19: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	9,  // 20: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
-	0,  // 21: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
-	9,  // 22: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
-	41, // 23: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	41, // 24: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
-	17, // 25: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	41, // 26: kivo.meta.Progress.reserved_names:type_name -> kivo.meta.Key
-	18, // 27: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
-	1,  // 28: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
-	19, // 29: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
-	22, // 30: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	19, // 31: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	19, // 32: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	9,  // 33: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
-	27, // 34: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	33, // 35: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	34, // 36: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	27, // 37: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	7,  // 38: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	21, // 39: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	26, // 40: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	24, // 41: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	28, // 42: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	29, // 43: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	31, // 44: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	43, // 45: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	6,  // 46: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	23, // 47: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	27, // 48: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	25, // 49: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	30, // 50: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	30, // 51: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	32, // 52: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	44, // 53: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	46, // [46:54] is the sub-list for method output_type
-	38, // [38:46] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	40, // 16: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
+	41, // 17: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	42, // 18: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
+	4,  // 19: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
+	43, // 20: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	44, // 21: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	9,  // 22: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
+	0,  // 23: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
+	9,  // 24: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
+	43, // 25: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	43, // 26: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	17, // 27: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
+	43, // 28: kivo.meta.Progress.reserved_names:type_name -> kivo.meta.Key
+	18, // 29: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
+	1,  // 30: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	19, // 31: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
+	22, // 32: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	19, // 33: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	19, // 34: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	9,  // 35: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	27, // 36: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	33, // 37: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	34, // 38: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	27, // 39: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	7,  // 40: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	21, // 41: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	26, // 42: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	24, // 43: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	28, // 44: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	29, // 45: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	31, // 46: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	45, // 47: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	6,  // 48: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	23, // 49: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	27, // 50: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	25, // 51: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	30, // 52: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	30, // 53: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	32, // 54: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	46, // 55: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	48, // [48:56] is the sub-list for method output_type
+	40, // [40:48] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -2806,6 +2836,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 	file_internal_pb_metapb_lock_proto_init()
 	file_internal_pb_metapb_metadata_proto_init()
 	file_internal_pb_metapb_namespace_proto_init()
+	file_internal_pb_metapb_snapshot_proto_init()
 	file_internal_pb_metapb_write_lease_proto_init()
 	file_internal_pb_metapb_shard_proto_msgTypes[0].OneofWrappers = []any{
 		(*LogEntry_Operation)(nil),
@@ -2825,6 +2856,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*Command_Purge)(nil),
 		(*Command_SetRecord)(nil),
 		(*Command_RaiseVersion)(nil),
+		(*Command_Snapshot)(nil),
 	}
 	file_internal_pb_metapb_shard_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}

@@ -1,6 +1,8 @@
 package shardstate
 
 import (
+	"syscall"
+
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -39,6 +41,8 @@ type Outcome struct {
 	// Created lists the new inodes.
 	Created    []*metapb.Attributes
 	LockEvents []LockEvent
+	// IsUnfrozen means that the entry ended the freeze of a snapshot, so the operations that it blocked can apply.
+	IsUnfrozen bool
 }
 
 // LockEvent is a notification for one session.
@@ -72,7 +76,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 			apply.Confirmations = append(apply.Confirmations, apply.applyUploadConfirmation(confirmation))
 		}
 	}
-	isAccepted := true
+	isAccepted, wasFrozen := true, state.Snapshots.IsFrozen()
 	switch kind := entry.Kind.(type) {
 	case *metapb.LogEntry_Operation:
 		apply.Disposition = apply.applyOperation(kind.Operation)
@@ -91,6 +95,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	case *metapb.LogEntry_Renew:
 		isAccepted = state.Regions.Renew(store, apply.origin, kind.Renew.Progress, index)
 		namespace.ExpireWaiters(apply.newNamespaceContext(), store)
+		state.Snapshots.AgeFreeze(store)
 	case *metapb.LogEntry_Expire:
 		isAccepted = apply.applyExpire(kind.Expire)
 	case *metapb.LogEntry_Failback:
@@ -99,6 +104,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	if !isAccepted {
 		apply.Disposition = Refused
 	}
+	apply.IsUnfrozen = wasFrozen && !state.Snapshots.IsFrozen()
 	apply.finishChanges()
 	apply.updateWriteRights()
 	return apply.Outcome
@@ -161,7 +167,14 @@ func (apply *application) applyCommand(command *metapb.Command) *metapb.CommandR
 	result := &metapb.CommandResult{}
 	switch kind := command.Kind.(type) {
 	case *metapb.Command_Namespace:
-		result.Namespace = namespace.ApplyCommand(apply.newNamespaceContext(), apply.store, kind.Namespace)
+		if apply.Snapshots.IsFrozen() {
+			result.Errno = uint32(syscall.EAGAIN)
+		} else {
+			result.Namespace = namespace.ApplyCommand(apply.newNamespaceContext(), apply.store, kind.Namespace)
+		}
+	case *metapb.Command_Snapshot:
+		snapshot, errno := namespace.ApplySnapshotCommand(apply.newNamespaceContext(), apply.store, kind.Snapshot)
+		result.Snapshot, result.Errno = snapshot, uint32(errno)
 	case *metapb.Command_SetRecord:
 		result.Errno = uint32(apply.applySetRecord(kind.SetRecord))
 	case *metapb.Command_Fence:
@@ -187,12 +200,13 @@ func (apply *application) fence(session volume.SessionID) {
 
 func (apply *application) newNamespaceContext() *namespace.Context {
 	return &namespace.Context{
-		Shard:    apply.shard,
-		Index:    apply.index,
-		Version:  apply.Version,
-		Time:     apply.getTime(),
-		IsFenced: apply.IsFenced,
-		Observer: apply,
-		Presence: apply.presence,
+		Shard:     apply.shard,
+		Index:     apply.index,
+		Version:   apply.Version,
+		Time:      apply.getTime(),
+		IsFenced:  apply.IsFenced,
+		Observer:  apply,
+		Presence:  apply.presence,
+		Snapshots: apply.Snapshots,
 	}
 }

@@ -40,6 +40,7 @@ type State struct {
 	Delegations *lock.Delegations
 	Version     volume.ClusterVersion
 	History     *History
+	Snapshots   *namespace.Catalog
 
 	shard         volume.ShardID
 	isInitialized bool
@@ -75,6 +76,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		Leases:        lease.LoadTable(store),
 		Version:       clusterVersion,
 		History:       loadHistory(store),
+		Snapshots:     namespace.LoadCatalog(store),
 		shard:         shard,
 		isInitialized: isInitialized,
 		sessions:      map[volume.SessionID]*sessionResults{},

@@ -27,11 +27,12 @@ type Writer interface {
 }
 
 // The first byte of a key in a shard's state names the package that stores it.
-// Each package uses the 16 values from its base. Base 0x60 is reserved for snapshots, and 0x70 for tenants.
+// Each package uses the 16 values from its base. Base 0x70 is reserved for tenants.
 const (
 	NamespaceBase byte = 0x10
 	LockBase      byte = 0x20
 	OwnershipBase byte = 0x30
 	LeaseBase     byte = 0x40
 	ShardBase     byte = 0x50
+	SnapshotBase  byte = 0x60
 )

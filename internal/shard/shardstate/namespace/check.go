@@ -36,8 +36,9 @@ type checker struct {
 	part     *fsckpb.Findings
 	rowCount int
 	// tops caches getTop for the directories seen so far.
-	tops   map[volume.InodeID]volume.InodeID
-	inodes inodePage
+	tops      map[volume.InodeID]volume.InodeID
+	inodes    inodePage
+	snapshots *Catalog
 	// isUnconfirmed marks the chunks that need not have a copy yet.
 	isUnconfirmed map[chunkID]bool
 	// The sums over all inodes, to compare with the tables' sizes.
@@ -48,7 +49,7 @@ type checker struct {
 // meanwhile. It passes its findings to emit in parts, and returns emit's first error.
 func CheckShard(store kv.Reader, shard volume.ShardID, emit func(*fsckpb.Findings) error) error {
 	c := &checker{store: store, shard: shard, emit: emit, part: &fsckpb.Findings{}, tops: map[volume.InodeID]volume.InodeID{}}
-	c.isUnconfirmed = getUnconfirmedChunks(store)
+	c.isUnconfirmed, c.snapshots = getUnconfirmedChunks(store), LoadCatalog(store)
 	usage := GetUsage(store)
 	passCount := usage.InodeCount/maxLinksInMemory + 1
 	for pass := range passCount {
@@ -277,7 +278,7 @@ func (c *checker) checkQueues(usage *metapb.Usage) queueSummary {
 				c.report(inode, "it is queued for removal, but is missing or linked")
 			}
 		case metapb.Queue_QUEUE_GARBAGE:
-			if chunk := item.Chunks[0]; IsChunkReferenced(c.store, chunk) {
+			if chunk := item.Chunks[0]; c.snapshots.IsChunkNeeded(c.store, chunk) {
 				c.report(volume.InodeID(chunk.Inode), "chunk %d of session %d is queued for deletion, but is referenced", chunk.Counter, chunk.Session)
 			}
 		case metapb.Queue_QUEUE_INTENTS:

@@ -1,7 +1,10 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -9,8 +12,37 @@ import (
 )
 
 // A chunk's record counts the extents that refer to it, including those that a
-// rollback could restore. At zero the chunk is permanently garbage. The record
-// remains as a tombstone until the session's sweep low watermark has passed the chunk.
+// rollback could restore. At zero the chunk is permanently garbage, unless or once no snapshot
+// retains it. The record remains as a tombstone until the session's sweep low watermark has passed the chunk.
+type chunkRecord struct {
+	count uint64
+	// birth is the epoch of the first reference, and death the latest in which an extent of the chunk left its file.
+	birth, death uint64
+}
+
+// loadChunkRecord decodes three varints, of which the last two are absent if both are 0.
+func loadChunkRecord(store kv.Reader, key []byte) (record chunkRecord, isFound bool) {
+	value, isFound := store.Get(key)
+	for _, field := range []*uint64{&record.count, &record.birth, &record.death} {
+		if len(value) > 0 {
+			*field = decodeNumber(key, value)
+			value = value[protowire.SizeVarint(*field):]
+		}
+	}
+	return record, isFound
+}
+
+func saveChunkRecord(store kv.Writer, key []byte, record chunkRecord) {
+	value := binary.AppendUvarint(nil, record.count)
+	if record.birth != 0 || record.death != 0 {
+		value = binary.AppendUvarint(binary.AppendUvarint(value, record.birth), record.death)
+	}
+	store.Set(key, value)
+}
+
+func (record chunkRecord) isNeeded(snapshots *Catalog) bool {
+	return record.count > 0 || snapshots.isCovered(record.birth, record.death)
+}
 
 type chunkID struct{ session, counter uint64 }
 
@@ -32,24 +64,30 @@ func IsChunkReferenced(store kv.Reader, chunk *metapb.ChunkReference) bool {
 	return countReferences(store, getChunkID(chunk)) > 0
 }
 
+// IsChunkNeeded reports whether an extent of the shard or a snapshot refers to chunk. catalog is that of store.
+func (catalog *Catalog) IsChunkNeeded(store kv.Reader, chunk *metapb.ChunkReference) bool {
+	record, _ := loadChunkRecord(store, makeChunkKey(chunk))
+	return record.isNeeded(catalog)
+}
+
 func (m *mutation) isChunkSessionFenced(chunk *metapb.ChunkReference) bool {
 	session := volume.SessionID(chunk.GetSession())
 	return session.IsClient() && m.IsFenced(session)
 }
 
-// loadAddedChunk returns the reference count under the key of a chunk that is probably new.
-func (m *mutation) loadAddedChunk(key []byte) (count uint64, isFound bool) {
+// loadAddedChunk is loadChunkRecord for a chunk that is probably new.
+func (m *mutation) loadAddedChunk(key []byte) (record chunkRecord, isFound bool) {
 	if !m.Presence.mayContain(m.store, key) {
-		return 0, false
+		return chunkRecord{}, false
 	}
-	return loadNumber(m.store, key)
+	return loadChunkRecord(m.store, key)
 }
 
 // canReferenceChunk is false if a logged decision allows the chunk's deletion. From version 2 on it is
 // also false if an earlier entry referenced the chunk, so each chunk has one file and one reference value.
 func (m *mutation) canReferenceChunk(chunk *metapb.ChunkReference) bool {
-	if count, isFound := m.loadAddedChunk(makeChunkKey(chunk)); isFound {
-		return count > 0 && m.Version < volume.ClusterVersion2
+	if record, isFound := m.loadAddedChunk(makeChunkKey(chunk)); isFound {
+		return record.count > 0 && m.Version < volume.ClusterVersion2
 	}
 	lowWatermark, _ := loadNumber(m.store, makeKey(tableSweepLowWatermarks, chunk.Session))
 	return chunk.Counter >= lowWatermark && chunk.Counter != math.MaxUint64 && !m.isChunkSessionFenced(chunk)
@@ -61,25 +99,35 @@ func (m *mutation) retainChunk(chunk *metapb.ChunkReference) {
 		return
 	}
 	key := makeChunkKey(chunk)
-	count, _ := m.loadAddedChunk(key)
-	saveNumber(m.store, key, count+1)
+	record, isFound := m.loadAddedChunk(key)
+	if record.count++; !isFound {
+		record.birth = m.Snapshots.getEpoch()
+	}
+	saveChunkRecord(m.store, key, record)
 	m.Presence.add(key)
 }
 
-// releaseChunk removes a reference. chunk is nil for an inline extent.
-func (m *mutation) releaseChunk(chunk *metapb.ChunkReference) {
+// releaseChunk removes a reference, whose extent left its file in removalEpoch. chunk is nil for an inline extent.
+func (m *mutation) releaseChunk(chunk *metapb.ChunkReference, removalEpoch uint64) {
 	if chunk == nil {
 		return
 	}
 	key := makeChunkKey(chunk)
-	count, _ := loadNumber(m.store, key)
-	if count == 0 {
+	record, _ := loadChunkRecord(m.store, key)
+	if record.count == 0 {
 		panicCorrupt("chunk %d of session %d has an uncounted reference", chunk.Counter, chunk.Session)
 	}
-	saveNumber(m.store, key, count-1)
-	if count == 1 {
-		m.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_GARBAGE, Chunks: []*metapb.ChunkReference{chunk}})
+	record.count, record.death = record.count-1, max(record.death, removalEpoch)
+	saveChunkRecord(m.store, key, record)
+	if !record.isNeeded(m.Snapshots) {
+		m.enqueueGarbage(chunk)
+	} else if record.count == 0 {
+		m.addRetainedItem(record.death, key, &metapb.RetainedItem{Birth: record.birth, Size: uint64(chunk.Size), Chunk: chunk})
 	}
+}
+
+func (m *mutation) enqueueGarbage(chunk *metapb.ChunkReference) {
+	m.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_GARBAGE, Chunks: []*metapb.ChunkReference{chunk}})
 }
 
 // raiseSweepLowWatermark bars first references to chunk and to its session's earlier chunks.
@@ -93,11 +141,11 @@ func (m *mutation) raiseSweepLowWatermark(chunk *metapb.ChunkReference) {
 	}
 }
 
-// sweepChunk reports whether chunk is referenced, and otherwise ensures that it never will be.
-func (m *mutation) sweepChunk(chunk *metapb.ChunkReference) (isReferenced bool) {
-	count, isFound := loadNumber(m.store, makeChunkKey(chunk))
+// sweepChunk reports whether chunk is needed, and otherwise ensures that it never will be.
+func (m *mutation) sweepChunk(chunk *metapb.ChunkReference) (isNeeded bool) {
+	record, isFound := loadChunkRecord(m.store, makeChunkKey(chunk))
 	if !isFound {
 		m.raiseSweepLowWatermark(chunk)
 	}
-	return count > 0
+	return record.isNeeded(m.Snapshots)
 }

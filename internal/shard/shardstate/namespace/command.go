@@ -103,10 +103,10 @@ func (m *mutation) removeOrphan(item *metapb.QueueItem, reclaimBudget int) (dele
 	editor := m.newContentEditor(record)
 	editor.erase(0, volume.MaxFileSize, max(0, min(reclaimBudget, maxEagerEraseCount)))
 	m.commitContent(inode, editor.undo)
-	if record.Attributes.XattrCount > 0 {
-		deletePrefix(m.store, makeXattrKey(inode, nil))
+	for _, xattr := range readXattrs(m.store, record) {
+		m.deleteRow(makeXattrKey(inode, xattr.Name))
 	}
-	m.store.Delete(makeInodeKey(inode))
+	m.deleteRow(makeInodeKey(inode))
 	m.editUsage().InodeCount--
 	m.dequeue(item)
 	m.Observer.AfterRemove(inode)
@@ -129,7 +129,7 @@ func (m *mutation) reclaimRange(item *metapb.QueueItem, reclaimBudget int) (dele
 	changes := make([]*metapb.ExtentChange, len(extents))
 	for position, extent := range extents {
 		m.deleteExtent(inode, file, item.Range.Layer, extent)
-		m.releaseChunk(extent.Chunk)
+		m.releaseChunk(extent.Chunk, item.Epoch)
 		changes[position] = &metapb.ExtentChange{Extent: extent}
 	}
 	if file != nil {

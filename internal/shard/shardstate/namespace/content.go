@@ -66,10 +66,13 @@ type contentEditor struct {
 
 func (m *mutation) newContentEditor(file *inodeRecord) *contentEditor {
 	undo := &metapb.UndoRecord{Size: file.Attributes.Size, ModifyTime: file.Attributes.ModifyTime, Layers: file.Layers}
+	undo.Epoch = m.Snapshots.getEpoch()
 	return &contentEditor{mutation: m, file: file, undo: undo}
 }
 
+// saveExtent stores extent under a key that is absent.
 func (m *mutation) saveExtent(file *inodeRecord, layer uint64, extent *metapb.Extent) {
+	extent.Epoch = m.Snapshots.getEpoch()
 	kv.SetMessage(m.store, makeExtentKey(file.id(), layer, extent.GetEnd()), extent)
 	file.StoredSize += uint64(extent.Length)
 	m.editUsage().ByteCount += uint64(extent.Length)
@@ -77,7 +80,7 @@ func (m *mutation) saveExtent(file *inodeRecord, layer uint64, extent *metapb.Ex
 
 // deleteExtent keeps the extent's reference to its chunk. file is nil if the inode is removed.
 func (m *mutation) deleteExtent(inode volume.InodeID, file *inodeRecord, layer uint64, extent *metapb.Extent) {
-	m.store.Delete(makeExtentKey(inode, layer, extent.GetEnd()))
+	m.deleteRow(makeExtentKey(inode, layer, extent.GetEnd()))
 	m.editUsage().ByteCount -= uint64(extent.Length)
 	if file != nil {
 		file.StoredSize -= uint64(extent.Length)
@@ -221,27 +224,37 @@ func (m *mutation) commitFileContent(file *inodeRecord, undo *metapb.UndoRecord)
 func (m *mutation) commitContent(inode volume.InodeID, undo *metapb.UndoRecord) {
 	for _, change := range undo.Changes {
 		if !change.IsAdded {
-			m.releaseChunk(change.Extent.Chunk)
+			m.releaseChunk(change.Extent.Chunk, undo.Epoch)
 		}
 	}
 	for _, erased := range undo.ErasedRanges {
-		m.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_ERASED_RANGES, Inode: uint64(inode), Range: erased})
+		m.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_ERASED_RANGES, Inode: uint64(inode), Range: erased, Epoch: undo.Epoch})
 	}
 }
 
 // revertContent undoes the changes in undo, which must be the file's latest.
 func (m *mutation) revertContent(file *inodeRecord, undo *metapb.UndoRecord) {
-	for _, change := range slices.Backward(undo.Changes) {
+	m.restoreContent(file, undo)
+	m.patchRollback(file.id(), undo)
+	for _, change := range undo.Changes {
 		if change.IsAdded {
-			m.deleteExtent(file.id(), file, change.Layer, change.Extent)
-			m.releaseChunk(change.Extent.Chunk)
-		} else {
-			m.saveExtent(file, change.Layer, change.Extent)
+			m.releaseChunk(change.Extent.Chunk, 0) // No snapshot keeps the extent.
 		}
 	}
 	// The file may have been examined while the restored extents were hidden.
 	if file.StoredSize > 0 {
 		m.queueRewrite(file)
+	}
+}
+
+// restoreContent is the part of revertContent that changes file and its extents.
+func (m *mutation) restoreContent(file *inodeRecord, undo *metapb.UndoRecord) {
+	for _, change := range slices.Backward(undo.Changes) {
+		if change.IsAdded {
+			m.deleteExtent(file.id(), file, change.Layer, change.Extent)
+		} else {
+			m.saveExtent(file, change.Layer, change.Extent)
+		}
 	}
 	file.Layers = undo.Layers
 	file.Attributes.Size = undo.Size

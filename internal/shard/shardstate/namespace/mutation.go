@@ -65,6 +65,7 @@ func loadInode(store kv.Reader, inode volume.InodeID) *inodeRecord {
 }
 
 func (m *mutation) saveInode(record *inodeRecord) {
+	m.preserveInode(record)
 	record.Attributes.AllocatedSize = min(record.StoredSize, record.Attributes.Size)
 	kv.SetMessage(m.store, makeInodeKey(record.id()), record)
 }
@@ -72,6 +73,7 @@ func (m *mutation) saveInode(record *inodeRecord) {
 // newInode returns an unsaved inode with no links.
 func (m *mutation) newInode(template *metapb.Attributes) *inodeRecord {
 	record := &inodeRecord{}
+	record.Epoch = m.Snapshots.getEpoch()
 	record.Attributes = &metapb.Attributes{
 		Inode: template.Inode, Mode: template.Mode & (syscall.S_IFMT | permissionBits), Uid: template.Uid, Gid: template.Gid,
 		Device: template.Device, SymlinkTarget: template.SymlinkTarget, Size: uint64(len(template.SymlinkTarget)),
@@ -143,15 +145,16 @@ func (m *mutation) accountEntry(directory *inodeRecord, oldType, newType uint32)
 }
 
 func (m *mutation) saveEntry(directory volume.InodeID, name string, inode volume.InodeID, fileType uint32, origin metapb.EntryOrigin) {
-	if inode == 0 {
-		m.store.Delete(makeEntryKey(directory, name))
+	key := makeEntryKey(directory, name)
+	if m.preserveRow(key); inode == 0 {
+		m.store.Delete(key)
 		return
 	}
-	entry := &metapb.DirectoryEntry{Inode: uint64(inode), Type: fileType}
+	entry := &metapb.DirectoryEntry{Inode: uint64(inode), Type: fileType, Epoch: m.Snapshots.getEpoch()}
 	if m.Version >= volume.ClusterVersion2 {
 		entry.Origin = origin
 	}
-	kv.SetMessage(m.store, makeEntryKey(directory, name), entry)
+	kv.SetMessage(m.store, key, entry)
 }
 
 const permissionBits = 0o7777

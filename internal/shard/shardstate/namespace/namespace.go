@@ -58,6 +58,8 @@ type Context struct {
 	Observer Observer
 	// Presence may be nil.
 	Presence *PresenceFilter
+	// Snapshots may be nil if the store has never had any.
+	Snapshots *Catalog
 }
 
 // Initialize writes the initial state of a shard.
@@ -73,8 +75,11 @@ func Initialize(store kv.Writer, shard volume.ShardID) {
 }
 
 // Apply executes a client's operation. A blocked operation met an intent, an
-// unconfirmed upload or a waiter; it has no result and must be proposed again.
+// unconfirmed upload, a waiter or the freeze of a snapshot; it has no result and must be proposed again.
 func Apply(ctx *Context, store kv.Writer, operation *metapb.NamespaceOperation) (result *metapb.NamespaceResult, isBlocked bool) {
+	if ctx.Snapshots.IsFrozen() && operation.GetConfirmUpload() == nil {
+		return nil, true
+	}
 	if errno := ctx.Predecessor.GetErrno(); errno != 0 {
 		return &metapb.NamespaceResult{Errno: errno}, false
 	}

@@ -107,7 +107,7 @@ func (m *mutation) applyRewrite(rewrite *metapb.Rewrite) {
 		return
 	}
 	m.retainChunk(rewrite.Chunk)
-	defer m.releaseChunk(rewrite.Chunk)
+	defer m.releaseChunk(rewrite.Chunk, 0)
 	file := loadInode(m.store, volume.InodeID(rewrite.Inode))
 	if file == nil {
 		return

@@ -20,7 +20,7 @@ func (m *mutation) applySideEffects(file *inodeRecord, write *metapb.Write, prev
 		if value, isPresent := m.store.Get(key); isPresent {
 			attributes.XattrCount--
 			file.XattrSize -= uint32(len(posix.CapabilityXattr) + len(value))
-			m.store.Delete(key)
+			m.deleteRow(key)
 		}
 	}
 	// A link, an unlink, a rename or another append can commit while an earlier write is still buffered.

@@ -21,29 +21,37 @@ func getUnconfirmedChunks(store kv.Reader) map[chunkID]bool {
 	return isUnconfirmed
 }
 
-// ListStoredChunks returns the confirmed chunks of up to extentCount extents, from cursor on. A nil cursor
-// starts at the first extent of the shard, and nextCursor is nil after the last.
+// ListStoredChunks returns the confirmed chunks of up to extentCount extents and retained items of snapshots, from
+// cursor on. A nil cursor starts at the first extent of the shard, and nextCursor is nil after the last item.
 func ListStoredChunks(store kv.Reader, cursor []byte, extentCount int) (chunks []*metapb.ChunkReference, nextCursor []byte) {
 	prefix, isSkipped := makeKey(tableExtents), getUnconfirmedChunks(store)
 	if cursor == nil {
 		cursor = prefix
 	}
-	store.Scan(cursor, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+	addChunk := func(key []byte, chunk *metapb.ChunkReference) bool {
 		if extentCount--; extentCount < 0 {
 			nextCursor = bytes.Clone(key)
-			return false
-		}
-		extent := &metapb.Extent{}
-		kv.Decode(key, value, extent)
-		if chunk := extent.Chunk; chunk != nil && !isSkipped[getChunkID(chunk)] {
+		} else if chunk != nil && !isSkipped[getChunkID(chunk)] {
 			chunks, isSkipped[getChunkID(chunk)] = append(chunks, chunk), true
 		}
-		return true
-	})
+		return nextCursor == nil
+	}
+	if cursor[0] == tableExtents {
+		store.Scan(cursor, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+			extent := &metapb.Extent{}
+			kv.Decode(key, value, extent)
+			return addChunk(key, extent.Chunk)
+		})
+		cursor = makeKey(tableRetained)
+	}
+	if nextCursor == nil {
+		visitRetainedChunks(store, cursor, addChunk)
+	}
 	return chunks, nextCursor
 }
 
-// VisitReferencedChunks calls visit for the chunk of each extent, and of each extent that a rollback could restore, until it returns false.
+// VisitReferencedChunks calls visit, until it returns false, for the chunk of each extent
+// and of each extent that a rollback could restore, and for each chunk that a snapshot retains.
 func VisitReferencedChunks(store kv.Reader, visit func(*metapb.ChunkReference) bool) {
 	shouldContinue := true
 	visitExtent := func(extent *metapb.Extent) {
@@ -63,6 +71,10 @@ func VisitReferencedChunks(store kv.Reader, visit func(*metapb.ChunkReference) b
 				visitExtent(change.Extent)
 			}
 		}
+		return shouldContinue
+	})
+	visitRetainedChunks(store, makeKey(tableRetained), func(_ []byte, chunk *metapb.ChunkReference) bool {
+		visitExtent(&metapb.Extent{Chunk: chunk})
 		return shouldContinue
 	})
 }

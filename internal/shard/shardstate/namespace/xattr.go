@@ -53,7 +53,7 @@ func (m *mutation) applySetXattr(request *metapb.SetXattr, result *metapb.Namesp
 	}
 
 	m.announceChanges(inodeClaim)
-	if request.IsRemoval {
+	if m.preserveRow(key); request.IsRemoval {
 		m.store.Delete(key)
 	} else {
 		m.store.Set(key, value)
