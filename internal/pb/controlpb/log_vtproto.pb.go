@@ -133,13 +133,7 @@ func (m *Command_ClusterMap) CloneVT() isCommand_Kind {
 		return (*Command_ClusterMap)(nil)
 	}
 	r := new(Command_ClusterMap)
-	if rhs := m.ClusterMap; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
-			r.ClusterMap = vtpb.CloneVT()
-		} else {
-			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
-		}
-	}
+	r.ClusterMap = m.ClusterMap.CloneVT()
 	return r
 }
 
@@ -674,24 +668,12 @@ func (m *Command_ClusterMap) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.ClusterMap != nil {
-		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ClusterMap)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x52
 	} else {
@@ -1695,13 +1677,7 @@ func (m *Command_ClusterMap) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ClusterMap != nil {
-		if size, ok := interface{}(m.ClusterMap).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ClusterMap)
-		}
+		l = m.ClusterMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -2412,29 +2388,13 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Kind.(*Command_ClusterMap); ok {
-				if unmarshal, ok := interface{}(oneof.ClusterMap).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ClusterMap); err != nil {
-						return err
-					}
+				if err := oneof.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &clusterpb.ClusterMap{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Kind = &Command_ClusterMap{ClusterMap: v}
 			}

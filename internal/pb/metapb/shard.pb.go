@@ -1851,8 +1851,10 @@ type PrefetchRequest struct {
 	Directories []uint64               `protobuf:"fixed64,2,rep,packed,name=directories,proto3" json:"directories,omitempty"`
 	// The region retains the directories' parent, so it may retain those that are not quiet.
 	IsParentRetained bool `protobuf:"varint,3,opt,name=is_parent_retained,json=isParentRetained,proto3" json:"is_parent_retained,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set in place of directories.
+	Tree          *TreePrefetch `protobuf:"bytes,4,opt,name=tree,proto3" json:"tree,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrefetchRequest) Reset() {
@@ -1906,6 +1908,157 @@ func (x *PrefetchRequest) GetIsParentRetained() bool {
 	return false
 }
 
+func (x *PrefetchRequest) GetTree() *TreePrefetch {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+// TreePrefetch is the part of a new tree that is in one shard.
+type TreePrefetch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Roots of subtrees that a publication has led to, and of those that a reader scans.
+	PublishedDirectories []uint64 `protobuf:"fixed64,1,rep,packed,name=published_directories,json=publishedDirectories,proto3" json:"published_directories,omitempty"`
+	Directories          []uint64 `protobuf:"fixed64,2,rep,packed,name=directories,proto3" json:"directories,omitempty"`
+	// Non-directories whose names are in another shard.
+	Files        []uint64       `protobuf:"fixed64,3,rep,packed,name=files,proto3" json:"files,omitempty"`
+	Publications []*Publication `protobuf:"bytes,4,rep,name=publications,proto3" json:"publications,omitempty"`
+	// The number of requests that led to this one.
+	HopCount      uint32 `protobuf:"varint,5,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreePrefetch) Reset() {
+	*x = TreePrefetch{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreePrefetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreePrefetch) ProtoMessage() {}
+
+func (x *TreePrefetch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreePrefetch.ProtoReflect.Descriptor instead.
+func (*TreePrefetch) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TreePrefetch) GetPublishedDirectories() []uint64 {
+	if x != nil {
+		return x.PublishedDirectories
+	}
+	return nil
+}
+
+func (x *TreePrefetch) GetDirectories() []uint64 {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+func (x *TreePrefetch) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *TreePrefetch) GetPublications() []*Publication {
+	if x != nil {
+		return x.Publications
+	}
+	return nil
+}
+
+func (x *TreePrefetch) GetHopCount() uint32 {
+	if x != nil {
+		return x.HopCount
+	}
+	return 0
+}
+
+// Publication leads to the root of a tree that has just been deployed.
+type Publication struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A directory or a symbolic link.
+	Inode uint64 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	// The directory in which inode has its new name. It is 0 once a link has been followed.
+	LinkDirectory uint64 `protobuf:"fixed64,2,opt,name=link_directory,json=linkDirectory,proto3" json:"link_directory,omitempty"`
+	// What remains of the link's target, from the directory inode.
+	Path          []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Publication) Reset() {
+	*x = Publication{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Publication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Publication) ProtoMessage() {}
+
+func (x *Publication) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Publication.ProtoReflect.Descriptor instead.
+func (*Publication) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Publication) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *Publication) GetLinkDirectory() uint64 {
+	if x != nil {
+		return x.LinkDirectory
+	}
+	return 0
+}
+
+func (x *Publication) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type PrefetchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1914,7 +2067,7 @@ type PrefetchResponse struct {
 
 func (x *PrefetchResponse) Reset() {
 	*x = PrefetchResponse{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2079,7 @@ func (x *PrefetchResponse) String() string {
 func (*PrefetchResponse) ProtoMessage() {}
 
 func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2092,7 @@ func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 type LocateRequest struct {
@@ -1955,7 +2108,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2120,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2133,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LocateRequest) GetInode() uint64 {
@@ -2025,7 +2178,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2190,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2203,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Location) GetErrno() uint32 {
@@ -2118,7 +2271,7 @@ type GetOwnerRequest struct {
 
 func (x *GetOwnerRequest) Reset() {
 	*x = GetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2283,7 @@ func (x *GetOwnerRequest) String() string {
 func (*GetOwnerRequest) ProtoMessage() {}
 
 func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2296,7 @@ func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetOwnerRequest) GetInode() uint64 {
@@ -2165,7 +2318,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2330,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2343,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetOwnerRequest) GetInode() uint64 {
@@ -2227,7 +2380,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2392,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2405,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Owner) GetLocation() *Location {
@@ -2284,7 +2437,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2449,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2462,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 type Activity struct {
@@ -2322,7 +2475,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2487,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2500,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Activity) GetBusySubtrees() []*BusySubtree {
@@ -2374,7 +2527,7 @@ type BusySubtree struct {
 
 func (x *BusySubtree) Reset() {
 	*x = BusySubtree{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2539,7 @@ func (x *BusySubtree) String() string {
 func (*BusySubtree) ProtoMessage() {}
 
 func (x *BusySubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2552,7 @@ func (x *BusySubtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BusySubtree.ProtoReflect.Descriptor instead.
 func (*BusySubtree) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BusySubtree) GetPath() []byte {
@@ -2429,7 +2582,7 @@ type SlowRequest struct {
 
 func (x *SlowRequest) Reset() {
 	*x = SlowRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2594,7 @@ func (x *SlowRequest) String() string {
 func (*SlowRequest) ProtoMessage() {}
 
 func (x *SlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2607,7 @@ func (x *SlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowRequest.ProtoReflect.Descriptor instead.
 func (*SlowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SlowRequest) GetSession() uint64 {
@@ -2629,11 +2782,22 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\fwrite_counts\x18\x03 \x03(\rR\vwriteCounts\"\x82\x01\n" +
 	"\x0fTrafficResponse\x12A\n" +
 	"\x0eparent_records\x18\x01 \x03(\v2\x1a.kivo.meta.OwnershipRecordR\rparentRecords\x12,\n" +
-	"\x12last_handoff_index\x18\x02 \x01(\x04R\x10lastHandoffIndex\"w\n" +
+	"\x12last_handoff_index\x18\x02 \x01(\x04R\x10lastHandoffIndex\"\xa4\x01\n" +
 	"\x0fPrefetchRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vdirectories\x18\x02 \x03(\x06R\vdirectories\x12,\n" +
-	"\x12is_parent_retained\x18\x03 \x01(\bR\x10isParentRetained\"\x12\n" +
+	"\x12is_parent_retained\x18\x03 \x01(\bR\x10isParentRetained\x12+\n" +
+	"\x04tree\x18\x04 \x01(\v2\x17.kivo.meta.TreePrefetchR\x04tree\"\xd4\x01\n" +
+	"\fTreePrefetch\x123\n" +
+	"\x15published_directories\x18\x01 \x03(\x06R\x14publishedDirectories\x12 \n" +
+	"\vdirectories\x18\x02 \x03(\x06R\vdirectories\x12\x14\n" +
+	"\x05files\x18\x03 \x03(\x06R\x05files\x12:\n" +
+	"\fpublications\x18\x04 \x03(\v2\x16.kivo.meta.PublicationR\fpublications\x12\x1b\n" +
+	"\thop_count\x18\x05 \x01(\rR\bhopCount\"^\n" +
+	"\vPublication\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12%\n" +
+	"\x0elink_directory\x18\x02 \x01(\x06R\rlinkDirectory\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\"\x12\n" +
 	"\x10PrefetchResponse\"Z\n" +
 	"\rLocateRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x14\n" +
@@ -2714,7 +2878,7 @@ func file_internal_pb_metapb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(RetentionReason)(0),           // 0: kivo.meta.RetentionReason
 	(Reason)(0),                    // 1: kivo.meta.Reason
@@ -2741,32 +2905,34 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*ChildTraffic)(nil),           // 22: kivo.meta.ChildTraffic
 	(*TrafficResponse)(nil),        // 23: kivo.meta.TrafficResponse
 	(*PrefetchRequest)(nil),        // 24: kivo.meta.PrefetchRequest
-	(*PrefetchResponse)(nil),       // 25: kivo.meta.PrefetchResponse
-	(*LocateRequest)(nil),          // 26: kivo.meta.LocateRequest
-	(*Location)(nil),               // 27: kivo.meta.Location
-	(*GetOwnerRequest)(nil),        // 28: kivo.meta.GetOwnerRequest
-	(*SetOwnerRequest)(nil),        // 29: kivo.meta.SetOwnerRequest
-	(*Owner)(nil),                  // 30: kivo.meta.Owner
-	(*GetActivityRequest)(nil),     // 31: kivo.meta.GetActivityRequest
-	(*Activity)(nil),               // 32: kivo.meta.Activity
-	(*BusySubtree)(nil),            // 33: kivo.meta.BusySubtree
-	(*SlowRequest)(nil),            // 34: kivo.meta.SlowRequest
-	(*Operation)(nil),              // 35: kivo.meta.Operation
-	(*AcquireWriteRight)(nil),      // 36: kivo.meta.AcquireWriteRight
-	(*YieldLocks)(nil),             // 37: kivo.meta.YieldLocks
-	(*ConfirmUpload)(nil),          // 38: kivo.meta.ConfirmUpload
-	(*NamespaceCommand)(nil),       // 39: kivo.meta.NamespaceCommand
-	(*SnapshotCommand)(nil),        // 40: kivo.meta.SnapshotCommand
-	(*NamespaceCommandResult)(nil), // 41: kivo.meta.NamespaceCommandResult
-	(*SnapshotResult)(nil),         // 42: kivo.meta.SnapshotResult
-	(*Key)(nil),                    // 43: kivo.meta.Key
-	(*Lookup)(nil),                 // 44: kivo.meta.Lookup
-	(*ListWriteLeasesRequest)(nil), // 45: kivo.meta.ListWriteLeasesRequest
-	(*WriteLeaseListing)(nil),      // 46: kivo.meta.WriteLeaseListing
+	(*TreePrefetch)(nil),           // 25: kivo.meta.TreePrefetch
+	(*Publication)(nil),            // 26: kivo.meta.Publication
+	(*PrefetchResponse)(nil),       // 27: kivo.meta.PrefetchResponse
+	(*LocateRequest)(nil),          // 28: kivo.meta.LocateRequest
+	(*Location)(nil),               // 29: kivo.meta.Location
+	(*GetOwnerRequest)(nil),        // 30: kivo.meta.GetOwnerRequest
+	(*SetOwnerRequest)(nil),        // 31: kivo.meta.SetOwnerRequest
+	(*Owner)(nil),                  // 32: kivo.meta.Owner
+	(*GetActivityRequest)(nil),     // 33: kivo.meta.GetActivityRequest
+	(*Activity)(nil),               // 34: kivo.meta.Activity
+	(*BusySubtree)(nil),            // 35: kivo.meta.BusySubtree
+	(*SlowRequest)(nil),            // 36: kivo.meta.SlowRequest
+	(*Operation)(nil),              // 37: kivo.meta.Operation
+	(*AcquireWriteRight)(nil),      // 38: kivo.meta.AcquireWriteRight
+	(*YieldLocks)(nil),             // 39: kivo.meta.YieldLocks
+	(*ConfirmUpload)(nil),          // 40: kivo.meta.ConfirmUpload
+	(*NamespaceCommand)(nil),       // 41: kivo.meta.NamespaceCommand
+	(*SnapshotCommand)(nil),        // 42: kivo.meta.SnapshotCommand
+	(*NamespaceCommandResult)(nil), // 43: kivo.meta.NamespaceCommandResult
+	(*SnapshotResult)(nil),         // 44: kivo.meta.SnapshotResult
+	(*Key)(nil),                    // 45: kivo.meta.Key
+	(*Lookup)(nil),                 // 46: kivo.meta.Lookup
+	(*ListWriteLeasesRequest)(nil), // 47: kivo.meta.ListWriteLeasesRequest
+	(*WriteLeaseListing)(nil),      // 48: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.LogEntry.upload_confirmations:type_name -> kivo.meta.UploadConfirmation
-	35, // 1: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
+	37, // 1: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
 	4,  // 2: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
 	8,  // 3: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
 	11, // 4: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
@@ -2774,58 +2940,60 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	13, // 6: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
 	14, // 7: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
 	15, // 8: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
-	36, // 9: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
-	37, // 10: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
-	38, // 11: kivo.meta.UploadConfirmation.upload:type_name -> kivo.meta.ConfirmUpload
-	39, // 12: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	38, // 9: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
+	39, // 10: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
+	40, // 11: kivo.meta.UploadConfirmation.upload:type_name -> kivo.meta.ConfirmUpload
+	41, // 12: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
 	5,  // 13: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
 	5,  // 14: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
 	20, // 15: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	40, // 16: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
-	41, // 17: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	42, // 18: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
+	42, // 16: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
+	43, // 17: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	44, // 18: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
 	4,  // 19: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	43, // 20: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	44, // 21: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	45, // 20: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	46, // 21: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
 	9,  // 22: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
 	0,  // 23: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
 	9,  // 24: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
-	43, // 25: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	43, // 26: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	45, // 25: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	45, // 26: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
 	17, // 27: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	43, // 28: kivo.meta.Progress.reserved_names:type_name -> kivo.meta.Key
+	45, // 28: kivo.meta.Progress.reserved_names:type_name -> kivo.meta.Key
 	18, // 29: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
 	1,  // 30: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
 	19, // 31: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
 	22, // 32: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
 	19, // 33: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	19, // 34: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	9,  // 35: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
-	27, // 36: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	33, // 37: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	34, // 38: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	27, // 39: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	7,  // 40: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	21, // 41: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	26, // 42: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	24, // 43: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	28, // 44: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	29, // 45: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	31, // 46: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	45, // 47: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	6,  // 48: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	23, // 49: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	27, // 50: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	25, // 51: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	30, // 52: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	30, // 53: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	32, // 54: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	46, // 55: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	48, // [48:56] is the sub-list for method output_type
-	40, // [40:48] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 34: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
+	26, // 35: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
+	19, // 36: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	9,  // 37: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	29, // 38: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	35, // 39: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	36, // 40: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	29, // 41: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	7,  // 42: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	21, // 43: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	28, // 44: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	24, // 45: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	30, // 46: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	31, // 47: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	33, // 48: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	47, // 49: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	6,  // 50: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	23, // 51: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	29, // 52: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	27, // 53: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	32, // 54: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	32, // 55: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	34, // 56: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	48, // 57: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	50, // [50:58] is the sub-list for method output_type
+	42, // [42:50] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -2858,14 +3026,14 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*Command_RaiseVersion)(nil),
 		(*Command_Snapshot)(nil),
 	}
-	file_internal_pb_metapb_shard_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_pb_metapb_shard_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_shard_proto_rawDesc), len(file_internal_pb_metapb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
