@@ -51,3 +51,27 @@ Synced appends from 300 clients in three regions ran at the offered 5,400/s befo
 
 `stat` still waits while the background commit is in flight, and needs a request where the region has no read lease, because another mount may change the link
 count without a recall. Direct reads of unsaved appends do not wait for it.
+
+## Second design: a fence
+
+The prediction above was [deleted](bug-late-append.md), because another mount's append under an expired lease landed before the predicted ones and failed a healthy reader.
+Since then, pins have got a fence, and a refused mount recalls the lease and repeats its commit. So a late append can be refused without being lost.
+
+| Option (the rejected ones by reasoning) | Outcome |
+|---|---|
+| Commit the predicted appends on condition of their offset | The healthy mount would lose writes instead of reads. |
+| Wait until every session that ever had an append lease has ended or confirmed | No table has those sessions, and one that lives never ends. |
+| Block the late append in the shard, and let its replica recall the lease | It would also spare mounts of version 3, but is a second recall path beside that of pins. |
+| **Store the fence of a pin, and predict from the first commit after it** | Chosen. No new entry or field. |
+
+Only `read` predicts now. Attributes and page fills still commit first, so the mount's rules for sizes and pages see committed states only, and did not change.
+A reader of a log uses direct I/O from Linux 6.6 on. On older kernels an append and its read still take a commit.
+After a wrong prediction only the descriptors that have read the moved bytes fail, where the first design failed all.
+
+| An append and its read, p50 in ms (east / west / europe), one run of 5 s on a shared host | |
+|---|---|
+| Before | 38 / 39 / 79 |
+| After | 0.74 / 0.76 / 0.77 |
+
+**Cost.** A log that is followed stays slow for its first 2 s. A rare second appender waits for one commit and the transfer of the write right.
+A late append gets three submissions. It is lost, with an error, if the follower dies or stalls before it has removed its fence.
