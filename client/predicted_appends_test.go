@@ -71,12 +71,12 @@ func TestAnotherClientsChangeEndsThePrediction(t *testing.T) {
 func TestOwnTruncationEndsThePrediction(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west := connectClient(t, cluster, "west")
-		west.save("log", nil)
-		log := west.followLog("log")
+		west.save("rotated", nil)
+		log := west.followLog("rotated")
 		log.followUntilPredicted()
 		require.NoError(t, log.writer.Truncate(0))
 		writeAll(t, log.writer, []byte("last\n"))
-		west.requireContent("log", []byte("last\n"))
+		west.requireContent("rotated", []byte("last\n"))
 	})
 }
 

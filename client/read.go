@@ -33,7 +33,9 @@ func (handle *Handle) ReadLatestAt(ctx context.Context, buffer []byte, offset in
 	return handle.read(ctx, buffer, offset, handle.inodes.newCurrentQuery(handle.descriptor.ID()), false)
 }
 
-func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, query metareader.Query, mayPredict bool) (count int, err error) {
+func (handle *Handle) read(
+	ctx context.Context, buffer []byte, offset int64, query metareader.Query, mayPredict bool,
+) (count int, err error) {
 	switch {
 	case handle.isReleased.Load() || handle.flags&syscall.O_ACCMODE == syscall.O_WRONLY:
 		return 0, syscall.EBADF

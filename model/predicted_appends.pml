@@ -52,7 +52,8 @@ active proctype cluster() {
   :: d_step { lease == NO_LEASE -> lease = VALID }
   :: d_step { lease == VALID && !has_fenced -> has_fenced = true; is_fence_stored = true }
   :: d_step { lease == VALID && !is_buffered && append_count < 2 -> is_buffered = true; append_count++ }
-  :: d_step { is_buffered && !is_read && MAY_PREDICT && IS_VALID -> assert(anchor_size == size); is_read = true; predicted_offset = anchor_size }
+  :: d_step { is_buffered && !is_read && MAY_PREDICT && IS_VALID ->
+       assert(anchor_size == size); is_read = true; predicted_offset = anchor_size }
   :: d_step { is_buffered ->
        is_misplaced = is_read && predicted_offset != size;
        assert(!is_misplaced || lease == EXPIRED);
