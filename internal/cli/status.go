@@ -93,6 +93,10 @@ func printStatus(output io.Writer, status *health.Status) error {
 		}
 		fmt.Fprintf(table, "Repairing %s, %s.\n", humanize.IBytes(status.RepairBacklogBytes), estimate)
 	}
+	if snapshots := status.Snapshots; snapshots != nil && snapshots.Count > 0 {
+		fmt.Fprintf(table, "Snapshots: %d, the newest from %s. They retain %s in each region.\n",
+			snapshots.Count, snapshots.NewestTime.Format(time.RFC3339), humanize.IBytes(uint64(snapshots.RetainedBytes)))
+	}
 	printStatusMessages(table, "Problems", status.Problems)
 	printStatusMessages(table, "Warnings", status.Warnings)
 

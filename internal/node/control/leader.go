@@ -45,12 +45,16 @@ type leader struct {
 	isExpired map[volume.SessionID]bool
 	builds    map[volume.SessionID]*controlpb.ClientBuild
 	collector collector
+	snapshots *snapshotCoordinator
 }
 
 func startLeader(replica *replica, term uint64) *leader {
 	started := &leader{replica: replica, term: term, isExpired: make(map[volume.SessionID]bool)}
 	started.builds = make(map[volume.SessionID]*controlpb.ClientBuild)
 	started.ctx, started.cancel = context.WithCancel(context.Background())
+	started.snapshots = newSnapshotCoordinator(started)
+	started.goroutines.Go(started.snapshots.run)
+	started.goroutines.Go(started.snapshots.runSchedules)
 	started.goroutines.Go(started.expireSessions)
 	started.goroutines.Go(started.removeEndingSessions)
 	started.goroutines.Go(started.runRounds)

@@ -1,5 +1,5 @@
 // Package control implements the control log: the cluster map, client sessions,
-// inode ranges and the directory-move lock. Every node runs a Service, and the
+// inode ranges, snapshots and the directory-move lock. Every node runs a Service, and the
 // three that hold a replica serve the others. docs/sessions-and-locks.md describes the protocols.
 package control
 
@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/node/snapshotcut"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/process/wait"
@@ -69,6 +70,8 @@ type Config struct {
 	SupportedVersion volume.ClusterVersion
 	// RaiseDataFormat durably closes the node's data directory to builds that lack version.
 	RaiseDataFormat func(version volume.ClusterVersion) error
+	// ExecuteSnapshotCommand needs no local replica.
+	ExecuteSnapshotCommand snapshotcut.Executor
 }
 
 // Service is one node's access to the control log.

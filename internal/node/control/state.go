@@ -55,6 +55,7 @@ type state struct {
 	clusterMap *clusterpb.ClusterMap
 	pastEpochs *controlpb.History
 	sessions   map[volume.SessionID]*controlpb.SessionRecord
+	snapshots  snapshotTable
 }
 
 func isEnding(record *controlpb.SessionRecord) bool { return record.GetState() >= stateExpired }
@@ -69,6 +70,7 @@ func loadState(store kv.Reader) *state {
 		pastEpochs: &controlpb.History{},
 		shared:     &controlpb.ControlState{FormatVersion: formatVersion},
 		sessions:   make(map[volume.SessionID]*controlpb.SessionRecord),
+		snapshots:  loadSnapshotTable(store),
 	}
 	kv.GetMessage(store, []byte{stateKey}, loaded.shared)
 	if version := loaded.shared.GetFormatVersion(); version != formatVersion {
@@ -134,6 +136,8 @@ func (state *state) applyCommand(store kv.Writer, term uint64, command *controlp
 		result.Outcome = state.replaceClusterMap(store, kind.ClusterMap)
 	case *controlpb.Command_ActivateVersion:
 		state.activateVersion(kind.ActivateVersion)
+	case *controlpb.Command_Snapshot:
+		result = state.applySnapshotChange(store, term, kind.Snapshot)
 	}
 	kv.SetMessage(store, []byte{stateKey}, state.shared)
 	return result

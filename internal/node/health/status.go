@@ -31,6 +31,8 @@ type Status struct {
 	Warnings              []string `json:"warnings"`
 	Regions               []Region `json:"regions"`
 	Nodes                 []Node   `json:"nodes"`
+	// Snapshots is nil if the control leader did not answer, or the cluster version has none.
+	Snapshots *Snapshots `json:"snapshots,omitempty"`
 }
 
 // Region is the state of one region.
@@ -103,6 +105,7 @@ func newStatus(clusterID string, clusterMap *clusterpb.ClusterMap, results map[v
 		cluster.Nodes = append(cluster.Nodes, node)
 	}
 	cluster.addVersionMessages(getHighestVersion(results))
+	cluster.Snapshots = summarizeSnapshots(cluster.Nodes)
 	cluster.IsHealthy = len(cluster.Problems) == 0
 	return cluster
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/node/fsck"
 	"github.com/kivane/kivo/internal/pb/fsckpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/shard/bulkread"
 	"github.com/kivane/kivo/internal/shard/maintenance"
@@ -18,6 +20,9 @@ import (
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
+
+// frozenRetryInterval is the time between the attempts of a command in a shard that is frozen for a snapshot.
+const frozenRetryInterval = 50 * time.Millisecond
 
 type maintenanceArea struct {
 	inspection *fsck.Server
@@ -110,7 +115,11 @@ func (shards maintenanceShards) Barrier(ctx context.Context, id volume.ShardID) 
 }
 
 func (shards maintenanceShards) Execute(ctx context.Context, id volume.ShardID, command *metapb.NamespaceCommand) (*metapb.NamespaceCommandResult, error) {
-	result, err := shards.host.Execute(ctx, id, &metapb.Command{Kind: &metapb.Command_Namespace{Namespace: command}})
+	wrapped := &metapb.Command{Kind: &metapb.Command_Namespace{Namespace: command}}
+	result, err := shards.host.Execute(ctx, id, wrapped)
+	for syscall.Errno(result.GetErrno()) == syscall.EAGAIN && wait.Sleep(ctx, frozenRetryInterval) == nil {
+		result, err = shards.host.Execute(ctx, id, wrapped)
+	}
 	if err == nil && result.GetErrno() != 0 {
 		return nil, fmt.Errorf("shard %d refused the command: %w", id, syscall.Errno(result.Errno))
 	}

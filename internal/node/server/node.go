@@ -75,7 +75,7 @@ func Start(options Options) (*Node, error) {
 	for _, start := range []func() error{
 		node.checkCertificate, node.openDataDirectory, node.discoverNodes, node.startTransport,
 		node.startRaft, node.startControl, node.startChunks, node.startShards, node.startMaintenance, node.startStatus,
-		node.startDiskChecks, node.startStoreMetrics, node.runRaft,
+		node.startSnapshots, node.startDiskChecks, node.startStoreMetrics, node.runRaft,
 	} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, node.Stop())

@@ -24,12 +24,13 @@ import (
 // clientMethodPrefixes is everything that a client certificate may call. A new service is closed to clients until it is listed here.
 var clientMethodPrefixes = []string{
 	"/kivo.chunk.Chunks/", "/kivo.control.Control/", "/kivo.meta.BulkRead/", "/kivo.meta.Metadata/", "/kivo.meta.Ownership/GetOwner",
-	"/kivo.discovery.Discovery/",
+	"/kivo.discovery.Discovery/", "/kivo.meta.SnapshotRead/", "/kivo.control.Snapshots/ListSnapshots",
 }
 
 // adminMethodPrefixes is what an admin certificate may call in addition.
 var adminMethodPrefixes = []string{
 	"/kivo.control.SessionAdmin/", "/kivo.fsck.Inspection/", "/kivo.membership.MembershipAdmin/", "/kivo.meta.Ownership/", "/kivo.status.Status/",
+	"/kivo.control.Snapshots/",
 }
 
 func listMethods() (methods []string) {

@@ -48,7 +48,9 @@ func requireVersion(t *testing.T, cluster *testcluster.Cluster, expected volume.
 func TestNewClusterStartsAtTheLatestVersion(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{NodesPerRegion: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
 		requireVersion(t, cluster, latest)
-		require.Empty(t, cluster.GetStatus().Warnings)
+		warnings := cluster.GetStatus().Warnings
+		require.Len(t, warnings, 1)
+		require.Contains(t, warnings[0], "no schedule takes snapshots")
 		result, err := finalizeUpgrade(t, cluster)
 		require.NoError(t, err)
 		require.Equal(t, upgrade.Result{ClusterVersion: latest, WasFinal: true}, result)

@@ -39,6 +39,7 @@ func (cluster *fixture) attachStream(connection grpc.ClientConnInterface, token 
 // Every method of every service is refused unless it is listed, so a new service is covered too.
 func TestClientCertificateReachesOnlyClientMethods(t *testing.T) {
 	allowedPrefixes := []string{"Metadata.", "BulkRead.", "Ownership.GetOwner", "Control.", "Chunks.", "Discovery.ListNodes"}
+	allowedPrefixes = append(allowedPrefixes, "SnapshotRead.", "Snapshots.ListSnapshots")
 	var methods []protoreflect.MethodDescriptor
 	protoregistry.GlobalFiles.RangeFiles(func(file protoreflect.FileDescriptor) bool {
 		for serviceIndex := range file.Services().Len() {

@@ -36,6 +36,22 @@ func OpenSnapshot(store kv.Reader, id *metapb.SnapshotID) (kv.Reader, error) {
 	return snapshotView{store, id.Number}, nil
 }
 
+// DescribeInode returns an inode of a snapshot with its extended attributes and, if they are few, its extents.
+func DescribeInode(view kv.Reader, inode volume.InodeID) *metapb.EntryDescription {
+	const firstExtentCount, firstInlineSize = 16, 2 * volume.MaxInlineSize
+	record := loadInode(view, inode)
+	if record == nil {
+		return &metapb.EntryDescription{IsAbsent: true}
+	}
+	extents, end := readExtents(view, record, 0, firstExtentCount, firstInlineSize)
+	if end != volume.MaxFileSize {
+		extents = nil
+	}
+	return &metapb.EntryDescription{
+		Attributes: record.Attributes, Xattrs: readXattrs(view, record), Extents: extents, HasAllExtents: end == volume.MaxFileSize,
+	}
+}
+
 func (view snapshotView) makePatchKey(key []byte) []byte {
 	return append(makeKey(tablePatches, view.number), key...)
 }
