@@ -40,9 +40,9 @@ func (t *transfer) getExpected(source *entry) *client.Description {
 // filterXattrs returns the extended attributes that the run copies and removes. A security label belongs to the destination's host,
 // and a marker of the CSI driver to the directory that it provisioned.
 func (t *transfer) filterXattrs(xattrs map[string][]byte) map[string][]byte {
-	xattrs = maps.Clone(xattrs)
+	xattrs, keepsLabels := maps.Clone(xattrs), t.command == commandImport || t.command == commandRestore
 	maps.DeleteFunc(xattrs, func(name string, _ []byte) bool {
-		return t.User != nil && !strings.HasPrefix(name, "user.") || t.command != commandImport && name == "security.selinux" ||
+		return t.User != nil && !strings.HasPrefix(name, "user.") || !keepsLabels && name == "security.selinux" ||
 			strings.HasPrefix(name, "trusted.kivo.csi.")
 	})
 	return xattrs

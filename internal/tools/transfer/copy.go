@@ -51,6 +51,10 @@ func (t *transfer) copyPaths(ctx context.Context, sourcePaths []string, destinat
 	if err != nil {
 		return err
 	}
+	return t.copySources(ctx, sources, destinationPath)
+}
+
+func (t *transfer) copySources(ctx context.Context, sources []operand, destinationPath string) error {
 	destinations, err := t.resolveOperands(ctx, []string{destinationPath}, accessWrite)
 	if err != nil {
 		return err

@@ -149,7 +149,8 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 	destination.waitForAll()
 
 	if !isNew {
-		return t.updateAttributes(ctx, current.source, current.existing, !destination.isChanged.Load() && t.hasAttributes(current.existing, current.source))
+		hasAttributes := t.KeepsExisting || !destination.isChanged.Load() && t.hasAttributes(current.existing, current.source)
+		return t.updateAttributes(ctx, current.source, current.existing, hasAttributes)
 	}
 	if !t.IsDryRun {
 		if err := t.copyAttributes(ctx, current.source, current.existing); err != nil {
@@ -227,6 +228,10 @@ func (t *transfer) copyItems(ctx context.Context, destination *target, items []i
 	for _, current := range items {
 		if ctx.Err() != nil {
 			break
+		}
+		if t.isKept(current) {
+			t.progress.Unchanged.Add(1)
+			continue
 		}
 		current.mustCopy = t.command == commandCopy
 		switch isFurtherName := t.hardLinks.join(&current); {

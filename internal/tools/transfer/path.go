@@ -51,7 +51,11 @@ func (t *transfer) openPath(ctx context.Context, path string, isChanged bool) (o
 }
 
 func (t *transfer) newVolumeAccess(connection *client.Client) *volumeAccess {
-	return &volumeAccess{inodes: connection.Inodes(), load: &t.load, user: t.User}
+	access := &volumeAccess{inodes: connection.Inodes(), load: &t.load, user: t.User}
+	if t.KeepsExisting {
+		access.renameFlags = client.RenameNoReplace
+	}
+	return access
 }
 
 func (t *transfer) openVolumePath(ctx context.Context, path string) (*volumeDirectory, error) {

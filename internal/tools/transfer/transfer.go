@@ -66,6 +66,8 @@ type Options struct {
 	IgnoresMissing bool
 	// DeletesExtras removes what the source lacks, and lets a non-directory replace a non-empty directory.
 	DeletesExtras bool
+	// KeepsExisting makes Restore change no inode that the destination has, apart from the entries that directories gain.
+	KeepsExisting bool
 	// ComparesContent also reads the files whose size and time match, and copies those that differ.
 	ComparesContent bool
 	// SkipsVerification keeps Import from reading back what it copied.
@@ -102,6 +104,8 @@ const (
 	// commandImport is commandSync that verifies, and leaves unstable paths to the next pass.
 	commandImport
 	commandRemove
+	// commandRestore is commandSync from a snapshot.
+	commandRestore
 )
 
 type transfer struct {
@@ -159,7 +163,7 @@ func runCommand(ctx context.Context, command command, options Options, progress 
 	case ctx.Err() != nil:
 		return fmt.Errorf("stopped early, and running the command again completes it: %w", context.Cause(ctx))
 	case err == nil && count > 0:
-		return fmt.Errorf("%d paths were not %s", count, [...]string{"copied", "synchronized", "imported", "removed"}[command])
+		return fmt.Errorf("%d paths were not %s", count, [...]string{"copied", "synchronized", "imported", "removed", "restored"}[command])
 	}
 	return err
 }

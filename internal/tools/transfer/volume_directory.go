@@ -23,6 +23,8 @@ type volumeAccess struct {
 	load   *volumeLoad
 	// user is Options.User. The shards check its changes, and this package what the kernel alone checks in a mount: searches, reads and creates.
 	user *client.Caller
+	// renameFlags can keep a copy from replacing a file that another client has created since the run found its name absent.
+	renameFlags client.RenameFlags
 }
 
 func (access *volumeAccess) checkAccess(inode *client.Attributes, bits uint32) error {
@@ -233,7 +235,7 @@ func (d *volumeDirectory) link(ctx context.Context, file *entry, name string) er
 }
 
 func (d *volumeDirectory) rename(ctx context.Context, oldName, newName string) error {
-	return d.wrapError("replace", newName, d.inodes.Rename(d.withPath(ctx), d.inode, oldName, d.inode, newName, 0))
+	return d.wrapError("replace", newName, d.inodes.Rename(d.withPath(ctx), d.inode, oldName, d.inode, newName, d.renameFlags))
 }
 
 func (d *volumeDirectory) unlinkFiles(ctx context.Context, files []client.DirectoryEntry) []error {

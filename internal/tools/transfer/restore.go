@@ -1,0 +1,97 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"syscall"
+
+	"github.com/kivane/kivo/client"
+)
+
+// Restore makes destination in the configured volume a copy of source in one of its snapshots, with the same owners. Both
+// paths start at the root, with or without VolumePrefix. An empty destination is the path that source had, whose
+// missing parents are restored too. A file that has the snapshot's content stays, and any other is replaced atomically.
+func Restore(ctx context.Context, snapshotName, source, destination string, options Options, progress *Progress) error {
+	options.IsRecursive, options.IsExactDestination, options.ComparesContent, options.User = true, true, true, nil
+	return runCommand(ctx, commandRestore, options, progress, func(ctx context.Context, t *transfer) error {
+		connection, err := t.Connect(ctx, nil)
+		if err != nil {
+			return err
+		}
+		snapshot, err := connection.OpenSnapshot(ctx, snapshotName)
+		if err != nil {
+			return err
+		}
+		restored, sourcePath, err := t.resolveSnapshotPath(ctx, snapshot, strings.TrimPrefix(source, VolumePrefix))
+		if err != nil {
+			return err
+		}
+		if destination != "" {
+			return t.copySources(ctx, []operand{restored}, VolumePrefix+"/"+strings.TrimLeft(strings.TrimPrefix(destination, VolumePrefix), "/"))
+		}
+		parentPath := path.Dir(sourcePath)
+		if t.IsDryRun {
+			if _, err := t.openPath(ctx, VolumePrefix+parentPath, true); errors.Is(err, syscall.ENOENT) {
+				planned := &target{directory: plannedDirectory{path: displayPath(VolumePrefix + parentPath)}}
+				t.copyItems(ctx, planned, []item{{source: restored.entry, parent: planned, name: path.Base(sourcePath), isOperand: true}})
+				planned.waitForAll()
+				return nil
+			}
+		}
+		if err := t.restoreParents(ctx, snapshot, parentPath); err != nil {
+			return err
+		}
+		return t.copySources(ctx, []operand{restored}, VolumePrefix+sourcePath)
+	})
+}
+
+// resolveSnapshotPath returns the operand at sourcePath, and that path without symbolic links.
+func (t *transfer) resolveSnapshotPath(ctx context.Context, snapshot *client.Snapshot, sourcePath string) (operand, string, error) {
+	inode, resolvedPath, err := snapshot.Resolve(ctx, sourcePath)
+	parent := inode
+	if err == nil && !inode.IsDirectory() {
+		parent, _, err = snapshot.Resolve(ctx, path.Dir(resolvedPath))
+	}
+	if err != nil {
+		return operand{}, "", fmt.Errorf("%q in snapshot %q: %w", sourcePath, snapshot.Name, err)
+	}
+	parentPath, name := resolvedPath, selfName
+	if parent != inode {
+		parentPath, name = path.Dir(resolvedPath), path.Base(resolvedPath)
+	}
+	opened := &snapshotDirectory{path: displayPath(snapshot.Name + ":" + parentPath), snapshot: snapshot, load: &t.load, inode: parent.Inode}
+	return operand{path: opened.getPath(name), parent: opened, name: name, entry: opened.newEntry(name, inode)}, resolvedPath, nil
+}
+
+// restoreParents creates the directory at directoryPath and its ancestors with their attributes in snapshot, as far as they are missing.
+func (t *transfer) restoreParents(ctx context.Context, snapshot *client.Snapshot, directoryPath string) error {
+	if _, err := t.openPath(ctx, VolumePrefix+directoryPath, true); !errors.Is(err, syscall.ENOENT) || directoryPath == "/" {
+		return err
+	}
+	if err := t.restoreParents(ctx, snapshot, path.Dir(directoryPath)); err != nil {
+		return err
+	}
+	source, _, err := t.resolveSnapshotPath(ctx, snapshot, directoryPath)
+	if err != nil {
+		return err
+	}
+	parent, err := t.openPath(ctx, VolumePrefix+path.Dir(directoryPath), true)
+	if err != nil {
+		return err
+	}
+	name := path.Base(directoryPath)
+	created, isNew, err := t.createDirectory(ctx, item{source: source.entry, parent: &target{directory: parent}, name: name})
+	if err != nil || !isNew {
+		return err
+	}
+	t.recordChange(ActionCopy, parent, name)
+	return t.copyAttributes(ctx, source.entry, created)
+}
+
+// isKept reports whether Options.KeepsExisting leaves the destination of current as it is.
+func (t *transfer) isKept(current item) bool {
+	return t.KeepsExisting && current.existing != nil && (!current.existing.IsDirectory() || !current.source.IsDirectory())
+}
