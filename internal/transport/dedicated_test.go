@@ -150,8 +150,8 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		reader := bytes.NewReader(encoded)
 		if _, body, err := readFrame(reader, new([frameHeaderSize]byte)); err == nil {
-			require.True(t, bytes.HasSuffix(encoded[:len(encoded)-reader.Len()], body.ReadOnlyData()))
-			body.Free()
+			require.True(t, bytes.HasSuffix(encoded[:len(encoded)-reader.Len()], *body))
+			bufferPool.Put(body)
 		}
 	})
 }

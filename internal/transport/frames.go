@@ -41,11 +41,14 @@ var errPeerSilent = fmt.Errorf("the peer sent nothing for %s", silentPeriodLimit
 
 // frameConnection exchanges frames in the calling goroutine. It closes when its context ends.
 type frameConnection struct {
-	secured net.Conn
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
+	secured  net.Conn
+	batching batchingConnection // Below secured.
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
 	// The locks are channels, because they are held while the network blocks.
 	readLock, writeLock chan struct{}
+	// isWriteInline is set while writeLock is held for the next message. It belongs to the sender of messages.
+	isWriteInline bool
 	// readHeader is guarded by readLock.
 	readHeader [frameHeaderSize]byte
 	// hasRead and hasWritten record progress in the current keepalive period.
@@ -55,7 +58,13 @@ type frameConnection struct {
 // newFrameConnection owns secured and the socket below it. Its goroutine joins goroutines.
 func newFrameConnection(ctx context.Context, socket, secured net.Conn, goroutines *sync.WaitGroup) *frameConnection {
 	connection := &frameConnection{
-		secured: secured, readLock: make(chan struct{}, 1), writeLock: make(chan struct{}, 1),
+		secured: secured, batching: secured.(watchedConnection).Conn.(batchingConnection),
+		readLock: make(chan struct{}, 1), writeLock: make(chan struct{}, 1),
+	}
+	if _, canTryWrite := socket.(tryWriter); canTryWrite {
+		ctx = context.WithValue(ctx, inlineWriterKey{}, connection)
+	} else {
+		ctx = context.WithValue(ctx, inlineWriterKey{}, nil) // ctx may be that of another stream.
 	}
 	connection.ctx, connection.cancel = context.WithCancelCause(ctx)
 	goroutines.Go(func() {
@@ -65,6 +74,9 @@ func newFrameConnection(ctx context.Context, socket, secured net.Conn, goroutine
 		socket.Close()
 		secured.Close()
 		keepalives.Wait()
+		// Waits for the goroutine of writeInline.
+		connection.writeLock <- struct{}{}
+		<-connection.writeLock
 	})
 	return connection
 }
@@ -84,7 +96,7 @@ func (connection *frameConnection) watchPeer(keepalives *sync.WaitGroup) {
 		}
 		if !connection.hasWritten.Swap(false) && len(connection.writeLock) == 0 {
 			keepalives.Go(func() {
-				if err := connection.writeFrame(frameKeepalive, nil); err != nil {
+				if err := connection.writeFrame(frameKeepalive, make([]byte, frameHeaderSize)); err != nil {
 					connection.cancel(err)
 				}
 			})
@@ -100,35 +112,71 @@ func (connection *frameConnection) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// writeFrame makes one system call, and blocks while the socket's buffer is full.
-func (connection *frameConnection) writeFrame(kind frameKind, body mem.BufferSlice) error {
-	frame := bufferPool.Get(frameHeaderSize + body.Len())
-	defer bufferPool.Put(frame)
-	(*frame)[0] = byte(kind)
-	binary.BigEndian.PutUint32((*frame)[1:], uint32(body.Len()))
-	body.CopyTo((*frame)[frameHeaderSize:])
-
+// writeFrame fills in the header of frame. It makes one system call, and blocks while the socket's buffer is full.
+func (connection *frameConnection) writeFrame(kind frameKind, frame []byte) error {
+	frame[0] = byte(kind)
+	binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-frameHeaderSize))
+	if kind == frameMessage && connection.isWriteInline {
+		return connection.writeInline(frame)
+	}
 	connection.writeLock <- struct{}{}
 	defer func() { <-connection.writeLock }()
 	connection.hasWritten.Store(true)
-	_, err := connection.secured.Write(*frame)
+	_, err := connection.secured.Write(frame)
 	return err
 }
 
 // sendValue encodes value as one frame. Errors of the connection are io.EOF, as in gRPC: the receiver reports their cause.
 func (connection *frameConnection) sendValue(kind frameKind, codec encoding.CodecV2, value any) error {
-	body, err := codec.Marshal(value)
+	frame, err := encodeFrame(codec, value)
 	if err != nil {
 		return connection.fail(status.Errorf(codes.Internal, "encode message: %v", err))
 	}
-	defer body.Free()
-	if body.Len() > MaxMessageSize {
-		return connection.fail(status.Errorf(codes.ResourceExhausted, "message has %d bytes, limit is %d", body.Len(), MaxMessageSize))
+	defer bufferPool.Put(frame)
+	if size := len(*frame) - frameHeaderSize; size > MaxMessageSize {
+		return connection.fail(status.Errorf(codes.ResourceExhausted, "message has %d bytes, limit is %d", size, MaxMessageSize))
 	}
-	if connection.ctx.Err() != nil || connection.writeFrame(kind, body) != nil {
+	if connection.ctx.Err() != nil || connection.writeFrame(kind, *frame) != nil {
 		return io.EOF
 	}
 	return nil
+}
+
+// getDefaultMessage returns value if valueCodec is the default one, whose messages are coded inside their frame's buffer. Otherwise it returns nil.
+func getDefaultMessage(valueCodec encoding.CodecV2, value any) vtMessage {
+	if _, isDefault := valueCodec.(codec); !isDefault {
+		return nil
+	}
+	message, _ := value.(vtMessage)
+	return message
+}
+
+// encodeFrame returns a buffer of bufferPool with space for a header, followed by value.
+func encodeFrame(codec encoding.CodecV2, value any) (*[]byte, error) {
+	if message := getDefaultMessage(codec, value); message != nil {
+		frame := bufferPool.Get(frameHeaderSize + message.SizeVT())
+		_, err := message.MarshalToSizedBufferVT((*frame)[frameHeaderSize:])
+		return frame, err
+	}
+	body, err := codec.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Free()
+	frame := bufferPool.Get(frameHeaderSize + body.Len())
+	body.CopyTo((*frame)[frameHeaderSize:])
+	return frame, nil
+}
+
+// decodeBody decodes and frees body, a buffer of bufferPool.
+func decodeBody(codec encoding.CodecV2, body *[]byte, value any) error {
+	if message := getDefaultMessage(codec, value); message != nil {
+		defer bufferPool.Put(body)
+		return message.UnmarshalVT(*body)
+	}
+	buffer := mem.NewBuffer(body, bufferPool)
+	defer buffer.Free()
+	return codec.Unmarshal(mem.BufferSlice{buffer}, value)
 }
 
 // receiveValue decodes the next frame, which must be of expectedKind, into value.
@@ -140,16 +188,15 @@ func (connection *frameConnection) receiveValue(expectedKind frameKind, codec en
 	if err != nil {
 		return connection.fail(err)
 	}
-	defer body.Free()
 	switch kind {
 	case expectedKind:
-		if err := codec.Unmarshal(mem.BufferSlice{body}, value); err != nil {
+		if err := decodeBody(codec, body, value); err != nil {
 			return connection.fail(status.Errorf(codes.Internal, "decode message: %v", err))
 		}
 		return nil
 	case frameEnd:
 		end := &streampb.End{}
-		if err := end.UnmarshalVT(body.ReadOnlyData()); err != nil {
+		if err := end.UnmarshalVT(*body); err != nil {
 			return connection.fail(status.Errorf(codes.Internal, "decode status: %v", err))
 		}
 		if codes.Code(end.Code) == codes.OK {
@@ -161,8 +208,8 @@ func (connection *frameConnection) receiveValue(expectedKind frameKind, codec en
 	}
 }
 
-// readFrame returns the next frame that is not a keepalive. The caller frees its body.
-func readFrame(reader io.Reader, header *[frameHeaderSize]byte) (frameKind, mem.Buffer, error) {
+// readFrame returns the next frame that is not a keepalive. Its body is a buffer of bufferPool.
+func readFrame(reader io.Reader, header *[frameHeaderSize]byte) (frameKind, *[]byte, error) {
 	for {
 		if _, err := io.ReadFull(reader, header[:]); err != nil {
 			return 0, nil, err
@@ -179,7 +226,7 @@ func readFrame(reader io.Reader, header *[frameHeaderSize]byte) (frameKind, mem.
 		if _, err := io.ReadFull(reader, *body); err != nil {
 			return 0, nil, err
 		}
-		return kind, mem.NewBuffer(body, bufferPool), nil
+		return kind, body, nil
 	}
 }
 

@@ -104,6 +104,12 @@ func (mesh *Mesh) Send(node volume.NodeID, channel Channel, payload []byte) bool
 		Source: uint32(mesh.self), Destination: uint32(node), Incarnation: mesh.incarnation, Channel: uint32(channel), Payload: payload,
 	}
 	direct := peer.getLink(channel)
+	if channel&Urgent == 0 {
+		// These messages are batches already, so each is written at once.
+		sender := direct.sender.Load()
+		sender.Hold()
+		defer sender.Release()
+	}
 	direct.sequenceMu.Lock()
 	defer direct.sequenceMu.Unlock()
 	direct.lastSequence++

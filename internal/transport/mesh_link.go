@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +16,8 @@ import (
 // steps double, one per round trip as in slow start, so messages wait for at most one step.
 const firstPaddingSize, lastPaddingSize = 16 << 10, 512 << 10
 
-var linkLimits = SenderLimits{QueueSize: 32 << 20, BatchSize: 256 << 10}
+// Each shard reports its progress after each batch of entries. The interval lets all shards share one frame.
+var linkLimits = SenderLimits{QueueSize: 32 << 20, BatchSize: 256 << 10, MinInterval: time.Millisecond}
 
 // meshLink is the outgoing stream of one urgency to one node.
 type meshLink struct {
@@ -110,7 +112,9 @@ func (link *meshLink) runStream(ctx context.Context) error {
 func (link *meshLink) sendBatches(ctx context.Context, stream meshpb.Mesh_LinkClient) error {
 	mesh := link.peer.mesh
 	batch := &meshpb.Batch{}
-	return link.sender.Load().Run(ctx, func(messages []*meshpb.Message) error {
+	sender := link.sender.Load()
+	sender.AllowInline(stream.Context())
+	return sender.Run(ctx, func(messages []*meshpb.Message) error {
 		payloadSize := 0
 		for _, message := range messages {
 			if message == nil {

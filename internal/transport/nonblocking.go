@@ -40,11 +40,19 @@ type rawTransfer struct {
 	size        int
 	errno       syscall.Errno
 	read, write func(descriptor uintptr) (isDone bool)
+	// writeOnce is write that does not wait for space.
+	writeOnce func(descriptor uintptr) (isDone bool)
 }
 
 var rawTransfers = sync.Pool{New: func() any {
 	transfer := &rawTransfer{}
 	transfer.read, transfer.write = transfer.tryRead, transfer.tryWrite
+	transfer.writeOnce = func(descriptor uintptr) bool {
+		if !transfer.tryWrite(descriptor) {
+			transfer.errno = 0
+		}
+		return true
+	}
 	return transfer
 }}
 
@@ -94,7 +102,16 @@ func (connection nonblockingConnection) Write(data []byte) (int, error) {
 		return connection.TCPConn.Write(data)
 	}
 	transfer := startRawTransfer(data)
-	err := connection.socket.Write(transfer.write)
+	return transfer.finishWrite(connection.socket.Write(transfer.write))
+}
+
+// TryWrite implements tryWriter.
+func (connection nonblockingConnection) TryWrite(data []byte) (int, error) {
+	transfer := startRawTransfer(data)
+	return transfer.finishWrite(connection.socket.Write(transfer.writeOnce))
+}
+
+func (transfer *rawTransfer) finishWrite(err error) (int, error) {
 	writtenSize, errno := transfer.finish()
 	if err == nil && errno != 0 {
 		err = os.NewSyscallError("write", errno)

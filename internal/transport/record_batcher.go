@@ -7,8 +7,8 @@ import (
 	"google.golang.org/grpc/credentials"
 )
 
-// maxRecordPayload is the most that one TLS record carries.
-const maxRecordPayload = 16 << 10
+// maxRecordPayload is the most that one TLS record carries, and recordOverhead what it adds, in bytes.
+const maxRecordPayload, recordOverhead = 16 << 10, 22
 
 // recordBatcher is below crypto/tls, which would write each record to the socket by
 // itself. With a batchingConnection above TLS, it turns one Write into one system call.
@@ -17,6 +17,8 @@ type recordBatcher struct {
 	// mu is held only to use pending. TLS itself serializes calls of Write.
 	mu      sync.Mutex
 	pending *[]byte // nil outside a batch.
+	// sentSize is the part of pending that has been written. It belongs to the writer of the batch.
+	sentSize int
 }
 
 func (batcher *recordBatcher) Write(record []byte) (int, error) {
@@ -30,22 +32,31 @@ func (batcher *recordBatcher) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
-// flush ends the batch. Records that TLS adds meanwhile, such as alerts, keep their order.
-func (batcher *recordBatcher) flush() error {
-	for sentSize := 0; ; {
+// beginBatch collects the records of plaintextSize bytes until flush.
+func (batcher *recordBatcher) beginBatch(plaintextSize int) {
+	pending := bufferPool.Get(plaintextSize + plaintextSize/32 + recordOverhead)
+	*pending = (*pending)[:0]
+	batcher.mu.Lock()
+	defer batcher.mu.Unlock()
+	batcher.pending, batcher.sentSize = pending, 0
+}
+
+// flush ends the batch, unless write accepts only a part. Records that TLS adds meanwhile, such as alerts, keep their order.
+func (batcher *recordBatcher) flush(write func([]byte) (int, error)) (isFlushed bool, _ error) {
+	for {
 		batcher.mu.Lock()
-		unsent := (*batcher.pending)[sentSize:]
+		unsent := (*batcher.pending)[batcher.sentSize:]
 		if len(unsent) == 0 {
 			bufferPool.Put(batcher.pending)
 			batcher.pending = nil
 			batcher.mu.Unlock()
-			return nil
+			return true, nil
 		}
 		batcher.mu.Unlock()
-		if _, err := batcher.Conn.Write(unsent); err != nil {
-			return err
+		size, err := write(unsent)
+		if batcher.sentSize += size; err != nil || size < len(unsent) {
+			return false, err
 		}
-		sentSize += len(unsent)
 	}
 }
 
@@ -59,14 +70,10 @@ func (connection batchingConnection) Write(data []byte) (int, error) {
 	if len(data) <= maxRecordPayload {
 		return connection.Conn.Write(data)
 	}
-	pending := bufferPool.Get(len(data) + len(data)/32)
-	*pending = (*pending)[:0]
-	connection.batcher.mu.Lock()
-	connection.batcher.pending = pending
-	connection.batcher.mu.Unlock()
+	connection.batcher.beginBatch(len(data))
 	writtenSize, err := connection.Conn.Write(data)
 	if err == nil {
-		err = connection.batcher.flush()
+		_, err = connection.batcher.flush(connection.batcher.Conn.Write)
 	}
 	return writtenSize, err
 }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/process/wait"
 )
@@ -18,24 +21,44 @@ var (
 // itemOverhead is added to the size of each item, so that empty items are bounded too.
 const itemOverhead = 32
 
+// maxInlineSize bounds the items that Release flushes on its caller's goroutine, in bytes.
+const maxInlineSize = 128 << 10
+
+// flushBurstCount is the number of flushes that an idle Sender makes before MinInterval applies.
+const flushBurstCount = 4
+
 // SenderLimits are in bytes. An empty queue or batch accepts one item of any size.
 type SenderLimits struct {
 	// QueueSize bounds the items that wait. As many again may be in flushes.
 	QueueSize int
 	// BatchSize bounds the items of one flush.
 	BatchSize int
+	// MinInterval, unless 0, is the least mean time between the flushes of Run, so that frequent items share them.
+	MinInterval time.Duration
 }
 
 // Sender turns items from many goroutines into ordered batches for one stream.
-// It has no timer: an item on an idle stream is flushed at once, and items that
-// arrive during a flush form the next batch.
+// An item on an idle stream is flushed at once, and items that arrive during a flush form the next batch.
+//
+// Waking the goroutine of Run costs about as much as writing a small frame. So a caller that holds no lock can
+// enclose its items in Hold and Release, and write them itself. See journal/log-path.md.
 type Sender[T any] struct {
 	limits  SenderLimits
 	getSize func(T) int
 	wakeup  chan struct{}
 
+	// flushMu is held during a flush, and guards the fields up to mu. It is taken before mu.
+	flushMu sync.Mutex
+	// flush is that of Run. It is nil before and after Run, and once it has failed with flushError.
+	flush      func(batch []T) error
+	flushError error
+	taken      sendQueue[T]
+	// writer is nil unless AllowInline has found one.
+	writer inlineWriter
+
 	mu         sync.Mutex
 	queue      sendQueue[T]
+	holdCount  int
 	isClosed   bool
 	spaceFreed chan struct{} // Non-nil while a Send waits.
 }
@@ -49,6 +72,72 @@ type sendQueue[T any] struct {
 // NewSender returns a sender that queues items until Run is called. getSize estimates the encoded size of an item.
 func NewSender[T any](limits SenderLimits, getSize func(T) int) *Sender[T] {
 	return &Sender[T]{limits: limits, getSize: getSize, wakeup: make(chan struct{}, 1)}
+}
+
+// AllowInline lets Release flush. streamCtx is the context of the stream on which each flush of Run
+// sends one message, without blocking otherwise. It has no effect unless that stream is Dedicated.
+func (sender *Sender[T]) AllowInline(streamCtx context.Context) {
+	sender.flushMu.Lock()
+	defer sender.flushMu.Unlock()
+	sender.writer = getInlineWriter(streamCtx)
+}
+
+// Hold lets the items of all callers wait for the next Release, which must follow promptly.
+func (sender *Sender[T]) Hold() {
+	sender.mu.Lock()
+	defer sender.mu.Unlock()
+	sender.holdCount++
+}
+
+// Release ends one Hold and flushes the queue, even if other holds remain. It never
+// blocks: if the stream is busy or the items are large, it leaves them to Run.
+func (sender *Sender[T]) Release() {
+	sender.mu.Lock()
+	sender.holdCount--
+	isEmpty := len(sender.queue.items) == 0
+	sender.mu.Unlock()
+	if !isEmpty && !sender.tryFlushInline() {
+		sender.wakeFlusher()
+	}
+}
+
+// TrySendNow is TrySend between Hold and Release.
+func (sender *Sender[T]) TrySendNow(item T) error {
+	sender.Hold()
+	defer sender.Release()
+	return sender.TrySend(item)
+}
+
+func (sender *Sender[T]) tryFlushInline() (isFlushed bool) {
+	if !sender.flushMu.TryLock() {
+		return false
+	}
+	defer sender.flushMu.Unlock()
+	if sender.flush == nil || sender.writer == nil || !sender.writer.beginInlineWrite() {
+		return false
+	}
+	defer sender.writer.endInlineWrite()
+	sender.mu.Lock()
+	isSmall := sender.queue.totalSize <= min(maxInlineSize, sender.limits.BatchSize)
+	if isSmall {
+		sender.takeQueueLocked()
+	}
+	sender.mu.Unlock()
+	return isSmall && sender.flushTakenLocked() == nil
+}
+
+// takeQueueLocked needs both mutexes.
+func (sender *Sender[T]) takeQueueLocked() {
+	sender.taken, sender.queue = sender.queue, sender.taken
+	sender.releaseWaitersLocked()
+}
+
+// flushTakenLocked needs flushMu.
+func (sender *Sender[T]) flushTakenLocked() error {
+	if sender.flushError = sender.taken.drain(sender.limits.BatchSize, sender.flush); sender.flushError != nil {
+		sender.flush = nil
+	}
+	return sender.flushError
 }
 
 // TrySend queues item without blocking.
@@ -89,26 +178,48 @@ func (sender *Sender[T]) Close() {
 }
 
 // Run calls flush for each batch until flush fails, ctx ends or the sender is
-// closed. flush must not retain the slice. Run may be called only once.
+// closed. flush must not retain the slice. Its calls, including those of Release, are
+// serialized, and none outlasts Run. Run may be called only once.
 func (sender *Sender[T]) Run(ctx context.Context, flush func(batch []T) error) error {
 	defer sender.Close()
-	var taken sendQueue[T]
+	sender.setFlush(flush)
+	defer sender.setFlush(nil)
+	limiter := rate.NewLimiter(rate.Every(sender.limits.MinInterval), flushBurstCount)
 	for isClosed := false; !isClosed; {
 		select {
 		case <-sender.wakeup:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		sender.mu.Lock()
-		taken, sender.queue = sender.queue, taken
-		isClosed = sender.isClosed
-		sender.releaseWaitersLocked()
-		sender.mu.Unlock()
-		if err := taken.drain(sender.limits.BatchSize, flush); err != nil {
+		if sender.limits.MinInterval > 0 {
+			time.Sleep(limiter.Reserve().Delay())
+		}
+		var err error
+		if isClosed, err = sender.flushQueue(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (sender *Sender[T]) setFlush(flush func(batch []T) error) {
+	sender.flushMu.Lock()
+	defer sender.flushMu.Unlock()
+	sender.flush = flush
+}
+
+// flushQueue reports whether the sender was closed before the flush.
+func (sender *Sender[T]) flushQueue() (isClosed bool, _ error) {
+	sender.flushMu.Lock()
+	defer sender.flushMu.Unlock()
+	if sender.flushError != nil {
+		return false, sender.flushError
+	}
+	sender.mu.Lock()
+	sender.takeQueueLocked()
+	isClosed = sender.isClosed
+	sender.mu.Unlock()
+	return isClosed, sender.flushTakenLocked()
 }
 
 // enqueue returns, with ErrQueueFull, a channel that is closed when the queue has been emptied.
@@ -121,8 +232,11 @@ func (sender *Sender[T]) enqueue(item T) (<-chan struct{}, error) {
 	case sender.isClosed:
 		return nil, ErrSenderClosed
 	case len(queue.items) == 0:
-		sender.wakeFlusher()
+		if sender.holdCount == 0 {
+			sender.wakeFlusher()
+		}
 	case queue.totalSize+size > sender.limits.QueueSize:
+		sender.wakeFlusher() // The caller of Send may be the one that holds.
 		if sender.spaceFreed == nil {
 			sender.spaceFreed = make(chan struct{})
 		}

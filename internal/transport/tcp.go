@@ -128,6 +128,15 @@ type switchingConnection struct {
 }
 
 func (connection *switchingConnection) Write(data []byte) (int, error) {
+	return connection.writeWith(connection.Conn.Write, data)
+}
+
+// TryWrite implements tryWriter.
+func (connection *switchingConnection) TryWrite(data []byte) (int, error) {
+	return connection.writeWith(connection.Conn.(tryWriter).TryWrite, data)
+}
+
+func (connection *switchingConnection) writeWith(write func([]byte) (int, error), data []byte) (int, error) {
 	connection.mu.Lock()
 	defer connection.mu.Unlock()
 	now, isSparse := time.Now(), !connection.lastGapTime.IsZero()
@@ -139,7 +148,7 @@ func (connection *switchingConnection) Write(data []byte) (int, error) {
 		connection.lastGapTime = time.Time{}
 		connection.setAlgorithm("cubic")
 	}
-	size, err := connection.Conn.Write(data)
+	size, err := write(data)
 	connection.lastWriteTime = time.Now()
 	return size, err
 }

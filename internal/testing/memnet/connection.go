@@ -159,3 +159,6 @@ func (connection *connection) SetReadDeadline(deadline time.Time) error {
 }
 
 func (*connection) SetWriteDeadline(time.Time) error { return nil }
+
+// TryWrite lets package transport write inline.
+func (connection *connection) TryWrite(data []byte) (int, error) { return connection.Write(data) }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -17,6 +18,8 @@ import (
 
 // userTimeout is the TCP_USER_TIMEOUT that package transport sets.
 const userTimeout = 5 * time.Second
+
+const partialWriteRatio = 16
 
 // connection is one end of a TCP connection. It has one reader at a time, and its writes never block.
 type connection struct {
@@ -132,6 +135,17 @@ func (local *connection) Write(data []byte) (int, error) {
 	virtual.AddToTraceHash(uint64(crc32.ChecksumIEEE(data)))
 	local.send(segment{data: bytes.Clone(data)})
 	return len(data), nil
+}
+
+// TryWrite lets package transport write inline. One in partialWriteRatio calls finds the socket's buffer too small.
+func (local *connection) TryWrite(data []byte) (int, error) {
+	if rand.IntN(partialWriteRatio) > 0 {
+		return local.Write(data)
+	}
+	if size := rand.IntN(len(data)); size > 0 {
+		return local.Write(data[:size])
+	}
+	return 0, nil
 }
 
 func (local *connection) Close() error {
