@@ -115,13 +115,26 @@ func (node *Node) Start(now time.Time) {
 	node.runMaintenance()
 }
 
-// Advance steps the queued proposals, and returns the work of all events since its last call.
-// The result is valid until the next call.
-func (node *Node) Advance(now time.Time) *Output {
+// TakeWrites steps the queued proposals, and returns the writes that the next Advance would return, which it then omits.
+// If they are finished before that Advance, entries share their envelope with the notice of their sync. It reuses previous.
+func (node *Node) TakeWrites(now time.Time, previous []LogWrite) []LogWrite {
+	node.processReplicas(now)
+	writes := node.shared.output.Writes
+	node.shared.output.Writes = clearSlice(previous)
+	return writes
+}
+
+func (node *Node) processReplicas(now time.Time) {
 	node.shared.now = now
 	for replica := range node.visitReplicas {
 		replica.process()
 	}
+}
+
+// Advance steps the queued proposals, and returns the work of all events since its last call.
+// The result is valid until the next call.
+func (node *Node) Advance(now time.Time) *Output {
+	node.processReplicas(now)
 	node.peers.flushOutboxes()
 	node.previousOutput.reset()
 	node.previousOutput, node.shared.output = node.shared.output, node.previousOutput

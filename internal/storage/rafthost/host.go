@@ -100,7 +100,7 @@ type Host struct {
 
 	// events are run by the event loop.
 	events    *queue[event]
-	logWrites *queue[raftgroup.LogWrite]
+	logWriter *logWriter
 	// receivedSize is the size of the envelopes in events, in bytes.
 	receivedSize atomic.Int64
 	status       atomic.Pointer[raftgroup.Status]
@@ -124,7 +124,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	host := &Host{
-		config: &config, store: store, events: newQueue[event](), logWrites: newQueue[raftgroup.LogWrite](),
+		config: &config, store: store, events: newQueue[event](), logWriter: newLogWriter(),
 		runners: make(map[*raftgroup.Handle]*machineRunner), transfers: make(map[*raftgroup.SnapshotTransfer]context.CancelFunc),
 		snapshotSenders: make(chan struct{}, maxSnapshotSenderCount), checksumLimiter: rate.NewLimiter(checksumScanRate, checksumScanStep),
 		snapshotLimiter: rate.NewLimiter(snapshotScanRate, snapshotPartSize),

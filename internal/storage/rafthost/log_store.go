@@ -1,17 +1,14 @@
 package rafthost
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
@@ -105,39 +102,4 @@ func (store *storage) WriteLog(encode func(raftgroup.LogBatch)) {
 	encode(batch)
 	store.check(batch.batch.Commit(pebble.Sync))
 	store.check(batch.batch.Close())
-}
-
-// A busy node syncs at most maxSyncRate times per second, which saves CPU time
-// and disk operations without a measurable delay. See journal/message-cost.md.
-const maxSyncRate, syncBurstCount = 1000, 4
-
-// runLogWriter commits all queued writes of all groups with one sync, while
-// the next ones accumulate. An idle node therefore never waits for a timer.
-func (host *Host) runLogWriter(ctx context.Context, writer *raftgroup.LogWriter) {
-	var writes []raftgroup.LogWrite
-	limiter := rate.NewLimiter(maxSyncRate, syncBurstCount)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-host.logWrites.ready:
-		}
-		if limiter.Wait(ctx) != nil {
-			return
-		}
-		if writes = host.logWrites.takeAll(writes); len(writes) == 0 {
-			continue
-		}
-		start := time.Now()
-		if host.config.beforeLogWrite != nil {
-			host.config.beforeLogWrite()
-		}
-		var commit raftgroup.LogCommit
-		host.store.WriteLog(func(batch raftgroup.LogBatch) {
-			commit = writer.Encode(batch, writes)
-			host.store.check(host.store.logBatches.Append(batch.(logBatch).batch))
-		})
-		host.metrics.syncDuration.Observe(time.Since(start).Seconds())
-		host.events.push(func(now time.Time) { host.node.FinishWrites(now, commit) })
-	}
 }

@@ -5,12 +5,19 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 // maxReceivedSize bounds the envelopes that wait for the event loop, in bytes.
 const maxReceivedSize = 256 << 20
+
+// An iteration of the event loop costs an envelope per peer, a sync and a round of applies, however few entries it has.
+// A busy node therefore starts one per minIterationInterval. An idle one starts iterationBurstCount without a delay.
+// See journal/log-path.md.
+const minIterationInterval, iterationBurstCount = time.Millisecond, 8
 
 // event is a call of the Node, which the event loop makes.
 type event func(now time.Time)
@@ -20,11 +27,17 @@ func (host *Host) runLoop(ctx context.Context) {
 	ticker := time.NewTicker(raftgroup.TickInterval)
 	defer ticker.Stop()
 	mapChanged := host.loadClusterMap()
+	limiter, syncTimer := rate.NewLimiter(rate.Every(minIterationInterval), iterationBurstCount), time.NewTimer(syncWaitTimeout)
+	syncTimer.Stop()
 	now := time.Now()
 	host.node.Start(now)
 	var events []event
 	for {
-		host.handleOutput(host.node.Advance(now))
+		if isBusy := limiter.TokensAt(now) < iterationBurstCount/2; isBusy && host.logWriter.isFastAndIdle() {
+			host.logWriter.syncWrites(host.node, now, syncTimer)
+		}
+		host.handleOutput(host.node.Advance(time.Now()))
+		time.Sleep(time.Until(now.Add(limiter.ReserveN(now, 1).DelayFrom(now))))
 		select {
 		case <-ctx.Done():
 			return
@@ -35,8 +48,12 @@ func (host *Host) runLoop(ctx context.Context) {
 		case <-ticker.C:
 			host.node.Tick(time.Now())
 		case <-host.events.ready:
+		case <-host.logWriter.commits.ready:
 		}
+		host.events.clearSignal()
+		host.logWriter.commits.clearSignal()
 		events, now = host.events.takeAll(events), time.Now()
+		host.logWriter.finishWrites(host.node, now)
 		for _, event := range events {
 			event(now)
 		}
@@ -63,9 +80,7 @@ func (host *Host) handleOutput(output *raftgroup.Output) {
 	for _, packet := range output.Packets {
 		host.config.Network.Send(packet.To, packet.Payload, packet.IsUrgent)
 	}
-	if len(output.Writes) > 0 {
-		host.logWrites.push(output.Writes...)
-	}
+	host.logWriter.submit(output.Writes)
 	for _, transfer := range output.StartedTransfers {
 		host.startTransfer(transfer)
 	}

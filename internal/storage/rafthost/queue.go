@@ -30,6 +30,14 @@ func (queue *queue[Item]) wake() {
 	wait.Notify(queue.ready)
 }
 
+// clearSignal discards a pending value of ready. The consumer must take the items afterwards.
+func (queue *queue[Item]) clearSignal() {
+	select {
+	case <-queue.ready:
+	default:
+	}
+}
+
 // takeAll returns the queued items, and reuses previous, the result of the last call.
 func (queue *queue[Item]) takeAll(previous []Item) []Item {
 	clear(previous)
