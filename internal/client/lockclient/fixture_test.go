@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix/lockrange"
 	"github.com/kivane/kivo/internal/shard/shardstate/lock"
@@ -61,7 +62,7 @@ func (shard *fakeShard) newClient() *fakeSession {
 func (shard *fakeShard) newCommittingClient(commitChanges func(cutoff time.Time)) *fakeSession {
 	manager := NewManager(Config{
 		CommitChanges: commitChanges, ListOpenInodes: func() []volume.InodeID { return []volume.InodeID{testTarget.Inode} },
-		Logger: slog.New(slog.DiscardHandler),
+		Leases: writelease.NewManager(writelease.Config{}), Logger: slog.New(slog.DiscardHandler),
 	})
 	shard.t.Cleanup(manager.Close)
 	return shard.openSession(manager, false)

@@ -19,6 +19,10 @@ func (manager *Manager) startHandoverLocked(table *table) {
 		if session == manager.mu.session && manager.mu.tables[table.target] == table {
 			table.log.isCommitting = false
 			table.log.admitDowngrades(count)
+			if len(table.log.getView().GetContenders()) > 0 && !table.hasOwners() {
+				// The next holder needs the file's write lease. Without one here, the entry of the downgrade also confirms its transfer.
+				manager.config.Leases.Return(table.target.Inode)
+			}
 			manager.reconcileLocked(table)
 		}
 	}()

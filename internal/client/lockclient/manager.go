@@ -80,9 +80,8 @@ type Config struct {
 	CommitChanges func(cutoff time.Time)
 	// ListOpenInodes returns the files that a lock may guard. It must not call the manager.
 	ListOpenInodes func() []volume.InodeID
-	// Leases is used only in a shard that has delegated locks to a region.
-	Leases *writelease.Manager
-	Logger *slog.Logger
+	Leases         *writelease.Manager
+	Logger         *slog.Logger
 }
 
 // Manager holds the locks of one client. It is safe for concurrent use.
