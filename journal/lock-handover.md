@@ -50,3 +50,29 @@ more often than that would never collect.
 A mount with more than 262,144 open files sent no report, and every round waited for it. One larger report would ride on a
 renewal and could cost the session on a slow link, so reports are paged. The leader keeps only the inodes that were asked
 about, which bounds its memory and its answer.
+
+## The floor of a handover
+
+Three regions take one lock in turn, through descriptors that stay open for reading and writing. A *cycle* is three handovers.
+
+| Part of a cycle | ms | Why |
+|---|---|---|
+| Transfers by direct messages | 15 + 40 + 35 = 90 | one-way delays |
+| Transfers through the log | 15 + 50 + 65 = 130 | the next holder must know that the return has committed |
+| Unlocks after a write | 70 + 90 + 90 = 250 | each returns when the write is released, and every region holds the inode for its open reader |
+
+| Handovers per second | Floor through the log; direct | Before | After |
+|---|---|---|---|
+| Without a write | 23; 33 | 14.0 | 20.2 |
+| With a write of 20 bytes | 7.9; 8.8 | 6.0 | 7.0 |
+
+Each figure is one run of 6 s on a dev cluster, at a load average of about 20. The time of each transfer showed the cause: those from west to europe and from
+europe to east took 77 and 113 ms, against 50 and 65. A holder kept its write lease for as long as the file was open. So its region could not offer the write right with
+the return of the lock, and confirmed the transfer only after it had applied that entry and recalled the lease. The holder now returns the lease with a contended lock.
+
+Not built, by reasoning:
+
+- **Return the lock while the write is in flight.** A cycle with writes could take 250 ms, which is 12 per second. But the write lease would have to end before its commit, the next holder's
+  replica would have to delay the grant until the release, and a write that is rolled back would land after the next holder's.
+- **End a waiting mount's lease on the inode.** Unlocks would take 130 ms per cycle, for 11.5 per second. That lease keeps the kernel's size and pages current for `sendfile` and mappings.
+- **Transfers without the log.** A failover would not know the holder.
