@@ -1,6 +1,7 @@
 PREFIX ?= /usr/local
 GOLANGCI_LINT ?= golangci-lint
 PYFLAKES ?= pyflakes3
+MYPY ?= mypy
 VERSION ?= $(shell git describe --match 'v*' --always --dirty 2>/dev/null || echo unknown)
 BUILD = CGO_ENABLED=0 go build -trimpath
 LDFLAGS = -X github.com/kivane/kivo/internal/process/version.linked=$(VERSION)
@@ -70,7 +71,8 @@ endif
 lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
-	$(PYFLAKES) regression
+	$(PYFLAKES) regression scripts
+	$(MYPY) --strict --cache-dir /dev/null scripts/peak.py
 
 # Requires protoc.
 generate:

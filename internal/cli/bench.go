@@ -25,6 +25,7 @@ type benchOptions struct {
 	global                *globalOptions
 	directory, roundTrips string
 	startTime             string
+	mountExecutable       string
 	mounts, regions       []string
 	fileSize              config.ByteSize
 	usesAPI, isJSON       bool
@@ -66,6 +67,7 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
 	flags.StringArrayVar(&options.mounts, "mount", nil, "run on the mount `REGION=PATH`; repeatable")
 	flags.StringSliceVar(&options.regions, "region", nil, "run in these `regions` through the Go API, with --config")
 	flags.StringVar(&options.MountDirectory, "mount-each", "", "give each client process its own mount below `directory`, for as long as it runs")
+	flags.StringVar(&options.mountExecutable, "mount-executable", "", "kivo `binary` of the mounts of --mount-each (default: this one)")
 	flags.StringVar(&options.roundTrips, "rtt", netsim.DefaultRoundTrips().String(), "round-trip times for the floors, with --mount or --region")
 	flags.StringSliceVar(&options.MetricsURLs, "metrics", nil, "`URLs` of the nodes' metrics, to count server requests; name each node on one host only")
 	flags.Float64Var(&options.Rate, "rate", 0, "requests per second from each region on this host (default 100; bulk 0.5)")
@@ -127,7 +129,7 @@ func (options *benchOptions) runBenchmark(command *cobra.Command) error {
 	}
 	options.Host, options.RunID = cmp.Or(options.Host, host), cmp.Or(options.RunID, generateRunID())
 	options.Seed, options.FileSize = cmp.Or(options.Seed, rand.Uint64()), int64(options.fileSize)
-	options.MountCommand = append([]string{executable, "mount"}, devcluster.GetMountFlags()...)
+	options.MountCommand = append([]string{cmp.Or(options.mountExecutable, executable), "mount"}, devcluster.GetMountFlags()...)
 	if err := errors.Join(options.parseStartTime(command), options.Validate()); err != nil {
 		return usageError{err}
 	}

@@ -43,6 +43,7 @@ func (dev *devOptions) newUpCommand() *cobra.Command {
 		mountsPerRegion int
 		roundTrips      = netsim.DefaultRoundTrips()
 		isDetached      bool
+		isDirect        bool
 	)
 	command := &cobra.Command{
 		Use:   "up",
@@ -70,6 +71,9 @@ DIR/admin.yaml is the configuration for other commands.`,
 			if flags.Changed("rtt") {
 				options.RoundTrips = &roundTrips
 			}
+			if flags.Changed("direct-in-region") {
+				options.IsDirectInRegion = &isDirect
+			}
 			return dev.startCluster(command, options, isDetached)
 		},
 	}
@@ -80,6 +84,7 @@ DIR/admin.yaml is the configuration for other commands.`,
 	flags.Var(&options.Capacity, "capacity", "disk space for the chunks of each node (default: the whole file system)")
 	flags.StringVar((*string)(&options.LeaseRetention), "lease-retention", "", "`mode` of retained read leases: auto, off, or churn for tests (default auto)")
 	flags.Var(&roundTrips, "rtt", "round-trip times between the regions")
+	flags.BoolVar(&isDirect, "direct-in-region", false, "bypass the proxies within a region, for benchmarks; no single host can be cut off")
 	flags.BoolVar(&isDetached, "detach", false, "return once the mounts are writable, and leave the cluster running")
 	flags.BoolVar(&dev.isJSON, "json", false, "print the layout as JSON")
 	return command

@@ -3,10 +3,16 @@ package transport
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 )
+
+// StatusConnectDirectly is the answer of a proxy to a CONNECT request for an address that needs no tunnel.
+const StatusConnectDirectly = http.StatusMisdirectedRequest
+
+var errConnectDirectly = errors.New("the address needs no tunnel")
 
 // NewProxyDialer returns a Dialer that tunnels through the HTTP CONNECT proxy at proxyAddress.
 func NewProxyDialer(proxyAddress string) Dialer {
@@ -22,6 +28,9 @@ func NewProxyDialer(proxyAddress string) Dialer {
 		}
 		if err != nil {
 			connection.Close()
+			if errors.Is(err, errConnectDirectly) {
+				return DialTCP(ctx, address)
+			}
 			return nil, fmt.Errorf("connect to %s through proxy %s: %w", address, proxyAddress, err)
 		}
 		return connection, nil
@@ -36,6 +45,9 @@ func requestTunnel(connection net.Conn, address string) error {
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // The body is the tunnel.
 	if err != nil {
 		return err
+	}
+	if response.StatusCode == StatusConnectDirectly {
+		return errConnectDirectly
 	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("proxy answered %q", response.Status)

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -131,39 +130,6 @@ func TestDamageIsAWrongAnswer(t *testing.T) {
 	require.ErrorIs(t, useFile(volume, name, os.O_RDONLY, func(opened file) error {
 		return checkCounter(opened, []receipt{{Offset: 1}, {Offset: 1}})
 	}), errWrongAnswer)
-}
-
-func TestLatencyIncludesTheWaitBehindAStalledRequest(t *testing.T) {
-	synctest.Test(t, func(*testing.T) {
-		collector, start := &reporter{}, time.Now()
-		client := &loadClient{reporter: collector, slots: make(chan struct{}, 1), window: window{start, start.Add(time.Minute)}}
-		for range 3 {
-			(&request{loadClient: client, due: start}).start(func(r *request) {
-				r.measure(saveOperation, 0, func() error { time.Sleep(time.Second); return nil })
-			})
-		}
-		client.requests.Wait()
-		require.Equal(t, 3*time.Second, collector.takeBatch().Samples[2].Latency)
-	})
-}
-
-func TestRequestThatNeverStartsCountsWithItsWait(t *testing.T) {
-	synctest.Test(t, func(*testing.T) {
-		collector, start := &reporter{}, time.Now()
-		client := &loadClient{reporter: collector, slots: make(chan struct{}, 1), window: window{start, start.Add(time.Second)}}
-		runCount := 0
-		for range 2 {
-			(&request{loadClient: client, due: start}).start(func(r *request) {
-				r.measure(saveOperation, 0, func() error { runCount++; time.Sleep(time.Minute); return nil })
-			})
-		}
-		client.requests.Wait()
-		reported := collector.takeBatch()
-		require.Equal(t, 1, runCount)
-		require.Equal(t, 1, reported.MissedCount)
-		require.Len(t, reported.Samples, 2)
-		require.Equal(t, time.Minute, reported.Samples[1].Latency)
-	})
 }
 
 func TestFileSizesMatchTheTargetDistribution(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/bits"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,7 +23,14 @@ const transferSize = 1 << 20
 // errWrongAnswer marks a result that contradicts an earlier acknowledgement. It voids a run.
 var errWrongAnswer = errors.New("wrong answer")
 
-var transferBuffers = sync.Pool{New: func() any { return new([transferSize]byte) }}
+var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// getTransferBuffer returns a buffer for the calls that transfer size bytes. The caller puts it into transferBuffers.
+func getTransferBuffer(size int64) *[]byte {
+	buffer := transferBuffers.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], int(min(size, transferSize)))
+	return buffer
+}
 
 // generateContent fills buffer with the incompressible bytes that key has at offset, a multiple of 8.
 func generateContent(buffer []byte, key string, offset int64) {
@@ -63,10 +71,10 @@ func saveContent(volume fileSystem, name, finalName string, flags int) error {
 
 // writeContent writes the content of name.
 func writeContent(opened file, name string) error {
-	buffer := transferBuffers.Get().(*[transferSize]byte)
+	buffer := getTransferBuffer(getFileSize(name))
 	defer transferBuffers.Put(buffer)
 	for offset, size := int64(0), getFileSize(name); offset < size; offset += transferSize {
-		data := buffer[:min(transferSize, size-offset)]
+		data := (*buffer)[:min(transferSize, size-offset)]
 		generateContent(data, getContentKey(name), offset)
 		if _, err := opened.Write(data); err != nil {
 			return err
@@ -77,17 +85,17 @@ func writeContent(opened file, name string) error {
 
 // verifyRange checks that name has its content in [offset, offset+size).
 func verifyRange(opened file, name string, offset, size int64) error {
-	actual, expected := transferBuffers.Get().(*[transferSize]byte), transferBuffers.Get().(*[transferSize]byte)
+	actual, expected := getTransferBuffer(size), getTransferBuffer(size)
 	defer transferBuffers.Put(actual)
 	defer transferBuffers.Put(expected)
 	for end := offset + size; offset < end; offset += transferSize {
 		length := min(transferSize, end-offset)
-		byteCount, err := opened.ReadAt(actual[:length], offset)
+		byteCount, err := opened.ReadAt((*actual)[:length], offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		generateContent(expected[:length], getContentKey(name), offset)
-		if !bytes.Equal(actual[:byteCount], expected[:length]) {
+		generateContent((*expected)[:length], getContentKey(name), offset)
+		if !bytes.Equal((*actual)[:byteCount], (*expected)[:length]) {
 			return fmt.Errorf("%w: %s differs within %d bytes of offset %d, of which %d exist", errWrongAnswer, name, length, offset, byteCount)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -38,9 +37,8 @@ type loadClient struct {
 	spool        spool
 	lockedFiles  []file
 
-	window   window
-	slots    chan struct{}
-	requests sync.WaitGroup
+	window window
+	pool   workerPool
 }
 
 func newLoadClient(ctx context.Context, config *Config, name string, target Target, reporter *reporter, images *imageList) (*loadClient, error) {
@@ -53,7 +51,6 @@ func newLoadClient(ctx context.Context, config *Config, name string, target Targ
 		ownDirectory: getOwnDirectory(target.Region, name),
 		idleFiles:    make(chan *openFile, config.Concurrency),
 		spool:        spool(xxh3.HashString(name) % uint64(config.SpoolCount)),
-		slots:        make(chan struct{}, config.Concurrency),
 	}
 	if err = volume.MkdirAll(client.getPath(client.ownDirectory)); err == nil {
 		err = errors.Join(client.fillCache(), client.acquireHeldLocks())
@@ -72,11 +69,12 @@ func (c *Config) getRoot() string { return path.Join("bench", c.RunID) }
 
 func (c *loadClient) getPath(name string) string { return "bench/" + c.config.RunID + "/" + name }
 
-// run issues requests, waits for them, and keeps the client's locks until stopped is closed.
-func (c *loadClient) run(ctx context.Context, window window, stopped <-chan struct{}) error {
+// offerLoad issues requests, waits for them, and keeps the client's locks until stopped is closed.
+func (c *loadClient) offerLoad(ctx context.Context, window window, threads *threadPolicy, stopped <-chan struct{}) error {
 	c.window = window
-	err := c.issueRequests(ctx)
-	c.requests.Wait()
+	c.pool.maxWorkerCount, c.pool.drawArrival = c.config.Concurrency, c.newArrivalSource()
+	c.pool.newTimer = func() (arrivalTimer, error) { return threads.newTimer(ctx) }
+	err := c.pool.run(ctx)
 	<-stopped
 	c.releaseHeldLocks()
 	for len(c.idleFiles) > 0 {
@@ -85,14 +83,8 @@ func (c *loadClient) run(ctx context.Context, window window, stopped <-chan stru
 	return errors.Join(err, c.volume.Close())
 }
 
-// issueRequests starts requests with Poisson arrivals until the window ends or ctx does.
-func (c *loadClient) issueRequests(ctx context.Context) error {
-	timer, err := newArrivalTimer()
-	if err != nil {
-		return err
-	}
-	defer timer.file.Close()
-	defer context.AfterFunc(ctx, timer.interrupt)()
+// newArrivalSource returns a function that draws requests with Poisson arrivals, and nil once the window has ended.
+func (c *loadClient) newArrivalSource() func() *request {
 	window := c.window
 	random := rand.New(rand.NewPCG(c.config.Seed, xxh3.HashString(c.name)))
 	rate := c.config.Rate / float64(c.config.ClientCount)
@@ -101,29 +93,28 @@ func (c *loadClient) issueRequests(ctx context.Context) error {
 		rate *= float64(len(regions))
 	}
 	due := slices.MaxFunc([]time.Time{window.RunStart, time.Now()}, time.Time.Compare)
-	for sequence := 0; ; sequence++ {
-		due = due.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
-		if !due.Before(window.End) {
-			return nil
+	sequence := -1
+	return func() *request {
+		for {
+			sequence++
+			if due = due.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second))); !due.Before(window.End) {
+				return nil
+			}
+			if c.config.Rotation == 0 || regions[int(due.Sub(window.RunStart)/c.config.Rotation)%len(regions)] == c.target.Region {
+				break
+			}
 		}
-		if c.config.Rotation > 0 && regions[int(due.Sub(window.RunStart)/c.config.Rotation)%len(regions)] != c.target.Region {
-			continue
-		}
-		if err := timer.waitUntil(due); ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		next := &request{loadClient: c, ctx: ctx, due: due, id: c.name + "-" + strconv.Itoa(sequence)}
+		next := &request{loadClient: c, due: due, id: c.name + "-" + strconv.Itoa(sequence)}
 		next.random = rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
-		next.start(workloads[c.config.Workload].chooseRequest(random))
+		next.run = workloads[c.config.Workload].chooseRequest(random)
+		return next
 	}
 }
 
 // request is one arrival. It runs one or more operations in series.
 type request struct {
 	*loadClient
-	ctx    context.Context
+	run    func(*request)
 	id     string
 	random *rand.Rand
 	// due is when the next operation should start: at the arrival, and then when the previous one ends.
@@ -132,31 +123,11 @@ type request struct {
 	isMissed bool
 }
 
-// start waits for a free slot and then runs the request in the background.
-func (r *request) start(run func(*request)) {
-	r.slots <- struct{}{}
-	if time.Since(r.window.End) > drainTimeout {
-		<-r.slots
-		r.reporter.addMissedRequest()
-		r.isMissed = true
-		run(r)
-		return
-	}
-	r.requests.Go(func() {
-		defer func() { <-r.slots }()
-		run(r)
-	})
-}
-
 // runLater starts a further request after delay, unless the run ends before then.
 func (r *request) runLater(delay time.Duration, run func(*request)) {
 	later := *r
-	if later.due = r.due.Add(delay); later.due.Before(r.window.End) {
-		r.requests.Go(func() {
-			if sleepUntil(later.ctx, later.due) {
-				later.start(run)
-			}
-		})
+	if later.due, later.run = r.due.Add(delay), run; later.due.Before(r.window.End) {
+		r.pool.addFollowUp(&later)
 	}
 }
 

@@ -6,19 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
-const (
-	// reportInterval bounds the samples that are lost when a process is killed.
-	reportInterval = 250 * time.Millisecond
-	// requestsPerProcessor is a rate, per second, that leaves a processor mostly idle.
-	requestsPerProcessor = 500
-)
+// reportInterval bounds the samples that are lost when a process is killed.
+const reportInterval = 250 * time.Millisecond
 
 // A client process reads an assignment, connects, and writes an empty batch. It then reads a window, and
 // writes batches and reads announcements until its input has ended and its requests have.
@@ -88,16 +83,6 @@ func (r *reporter) takeBatch() (taken batch) {
 	return taken
 }
 
-// limitProcessors gives a process that only makes system calls one processor per requestsPerProcessor. While a
-// processor is idle, the runtime's monitor thread polls throughout each blocking call, which costs more than the call.
-func limitProcessors(assigned assignment) {
-	config := assigned.Config
-	if assigned.Targets[0].MountPath != "" && config.Workload != "bulk" {
-		rate := config.Rate / float64(config.ProcessCount)
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+int(rate/requestsPerProcessor)))
-	}
-}
-
 // RunClientProcess is the body of a client process. input and output connect it to the coordinator.
 func RunClientProcess(ctx context.Context, input io.Reader, output io.Writer) error {
 	decoder, encoder := gob.NewDecoder(input), gob.NewEncoder(output)
@@ -105,7 +90,6 @@ func RunClientProcess(ctx context.Context, input io.Reader, output io.Writer) er
 	if err := decoder.Decode(&assigned); err != nil {
 		return fmt.Errorf("reading the assignment: %w", err)
 	}
-	limitProcessors(assigned)
 	collector, images := &reporter{}, &imageList{}
 	clients := make([]*loadClient, len(assigned.Targets))
 	var group errgroup.Group
@@ -141,8 +125,9 @@ func RunClientProcess(ctx context.Context, input io.Reader, output io.Writer) er
 			stopIssuing()
 		}
 	}()
+	threads := newThreadPolicy(assigned)
 	for _, client := range clients {
-		group.Go(func() error { return client.run(issuing, period, stopped) })
+		group.Go(func() error { return client.offerLoad(issuing, period, threads, stopped) })
 	}
 	finished := make(chan error, 1)
 	go func() { finished <- group.Wait() }()

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"os"
 	"time"
 
@@ -15,33 +16,55 @@ func sleepUntil(ctx context.Context, deadline time.Time) bool {
 	return wait.Sleep(ctx, time.Until(deadline)) == nil && ctx.Err() == nil
 }
 
-// arrivalTimer is a timerfd. An idle Go runtime fires its own timers up to 1 ms late, which would count as latency.
-type arrivalTimer struct {
-	descriptor int
-	file       *os.File
+// arrivalTimer makes one worker wait for its requests.
+type arrivalTimer interface {
+	// waitUntil returns early once the context of the timer has ended.
+	waitUntil(due time.Time) error
+	Close() error
 }
 
-func newArrivalTimer() (*arrivalTimer, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+// preciseTimer is a timerfd. An idle Go runtime fires its own timers up to 1 ms late, which would count as latency.
+type preciseTimer struct {
+	*os.File
+	ctx context.Context
+}
+
+// newPreciseTimer returns a timer that blocks its thread if isBlocking is set, and otherwise only its goroutine.
+func newPreciseTimer(ctx context.Context, isBlocking bool) (arrivalTimer, error) {
+	flags := unix.TFD_CLOEXEC
+	if !isBlocking {
+		flags |= unix.TFD_NONBLOCK
+	}
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, flags)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	return &arrivalTimer{descriptor, os.NewFile(uintptr(descriptor), "timerfd")}, nil
+	timer := &preciseTimer{os.NewFile(uintptr(descriptor), "timerfd"), ctx}
+	context.AfterFunc(ctx, func() { _ = timer.arm(time.Nanosecond) }) // Fails only if the timer is closed.
+	return timer, nil
 }
 
-// waitUntil fails with os.ErrDeadlineExceeded once interrupt has been called.
-func (t *arrivalTimer) waitUntil(due time.Time) error {
+func (t *preciseTimer) arm(delay time.Duration) error {
+	connection, err := t.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := connection.Control(func(descriptor uintptr) {
+		err = unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(delay.Nanoseconds())}, nil)
+	})
+	return errors.Join(controlErr, os.NewSyscallError("timerfd_settime", err))
+}
+
+func (t *preciseTimer) waitUntil(due time.Time) error {
 	delay := time.Until(due)
 	if delay <= 0 {
 		return nil
 	}
-	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(delay.Nanoseconds())}, nil); err != nil {
-		return os.NewSyscallError("timerfd_settime", err)
+	// ctx is checked after arm, which would overwrite the expiry that the end of ctx has set.
+	if err := t.arm(delay); err != nil || t.ctx.Err() != nil {
+		return err
 	}
 	var expirationCount [8]byte
-	_, err := t.file.Read(expirationCount[:])
+	_, err := t.Read(expirationCount[:])
 	return err
 }
-
-// interrupt has no effect on a closed timer.
-func (t *arrivalTimer) interrupt() { _ = t.file.SetReadDeadline(time.Now()) }

@@ -47,7 +47,7 @@ func Run(ctx context.Context, directory, executable string, onReady func(*Layout
 	}
 	cluster := &controller{
 		executable: executable, settings: current,
-		network:    &network{Partitions: netsim.NewPartitions(), roundTrips: current.RoundTrips},
+		network:    &network{Partitions: netsim.NewPartitions(), roundTrips: current.RoundTrips, isDirectInRegion: current.IsDirectInRegion},
 		proxyPorts: portAllocator{current.Host, firstProxyPort}, httpPorts: portAllocator{current.Host, firstHTTPPort},
 	}
 	if cluster.directory, err = provision.Open(directory); err != nil {
@@ -62,7 +62,7 @@ func Run(ctx context.Context, directory, executable string, onReady func(*Layout
 	cluster.proxyCtx, stopProxies = context.WithCancel(context.WithoutCancel(ctx))
 	defer cluster.network.goroutines.Wait()
 	defer stopProxies()
-	if err := cmp.Or(cluster.addClients(), cluster.addNewNodes()); err != nil {
+	if err := cmp.Or(cluster.network.startForwarders(cluster.proxyCtx), cluster.addClients(), cluster.addNewNodes()); err != nil {
 		return err
 	}
 

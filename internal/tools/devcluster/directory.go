@@ -52,6 +52,9 @@ type Options struct {
 	RoundTrips      *netsim.RoundTrips
 	Capacity        config.ByteSize
 	LeaseRetention  volume.RetentionMode
+	// IsDirectInRegion saves the proxies most of their CPU time (journal/load-generator.md), and is meant for benchmarks.
+	// It is off by default, because no single node or mount can then be cut off or delayed.
+	IsDirectInRegion *bool
 }
 
 // settings is the content of dev.json.
@@ -59,11 +62,12 @@ type settings struct {
 	Version int `json:"version"`
 	// Host is a random loopback address. No other cluster, and no outgoing
 	// connection, takes a port on it while a node or the whole cluster is down.
-	Host            string               `json:"host"`
-	MountsPerRegion int                  `json:"mounts_per_region"`
-	RoundTrips      netsim.RoundTrips    `json:"round_trips"`
-	Capacity        config.ByteSize      `json:"capacity"`
-	LeaseRetention  volume.RetentionMode `json:"lease_retention,omitempty"`
+	Host             string               `json:"host"`
+	MountsPerRegion  int                  `json:"mounts_per_region"`
+	RoundTrips       netsim.RoundTrips    `json:"round_trips"`
+	Capacity         config.ByteSize      `json:"capacity"`
+	LeaseRetention   volume.RetentionMode `json:"lease_retention,omitempty"`
+	IsDirectInRegion bool                 `json:"direct_in_region,omitempty"`
 }
 
 // Prepare creates the cluster in directory, or applies options to the stopped cluster there.
@@ -127,6 +131,7 @@ func (options Options) validate() error {
 func (options Options) apply(current settings) settings {
 	current.MountsPerRegion = *cmp.Or(options.MountsPerRegion, &current.MountsPerRegion)
 	current.RoundTrips = *cmp.Or(options.RoundTrips, &current.RoundTrips)
+	current.IsDirectInRegion = *cmp.Or(options.IsDirectInRegion, &current.IsDirectInRegion)
 	current.Capacity = cmp.Or(options.Capacity, current.Capacity)
 	current.LeaseRetention = cmp.Or(options.LeaseRetention, current.LeaseRetention)
 	return current

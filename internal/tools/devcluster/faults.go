@@ -65,6 +65,9 @@ func (cluster *controller) injectFault(ctx context.Context, action Action, targe
 	if err := cluster.addNewNodes(); err != nil {
 		return err
 	}
+	if cluster.network.isDirectInRegion && (action == Partition || action == Delay) && !isBetweenRegions(target) {
+		return fmt.Errorf("the target of %s is %q: with --direct-in-region, expected regions only (east, east-west, east>west)", action, target)
+	}
 	switch action {
 	case Partition:
 		return cluster.network.Partition(target)
@@ -96,6 +99,12 @@ func (cluster *controller) injectFault(ctx context.Context, action Action, targe
 		}
 	}
 	return err
+}
+
+// isBetweenRegions reports whether target names no host, so that it matches no traffic within a region.
+func isBetweenRegions(target string) bool {
+	names := strings.FieldsFunc(target, func(separator rune) bool { return strings.ContainsRune("->"+netsim.AnyHost, separator) })
+	return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(netsim.Regions(), name) })
 }
 
 // applyToAll runs operation on all members concurrently.

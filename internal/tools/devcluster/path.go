@@ -2,13 +2,10 @@ package devcluster
 
 import (
 	"bytes"
-	"context"
-	"io"
-	"log/slog"
-	"net"
-	"os"
+	"errors"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -27,7 +24,7 @@ type segmentBuffer [segmentCapacity]byte
 
 var segmentBuffers = sync.Pool{New: func() any { return new(segmentBuffer) }}
 
-// path is one direction of a connection between two hosts.
+// path is one direction of a connection between two hosts. None of its methods blocks.
 type path struct {
 	partitions *netsim.Partitions
 	from, to   netsim.Host
@@ -35,122 +32,89 @@ type path struct {
 	baseDelay time.Duration
 	// isSenderLost reports that the machine of from was lost after the connection was made.
 	isSenderLost func() bool
+
+	input, output int
+	reverse       *path
+	// queue ends with the end of the stream once isInputEnded is set. That is delayed and blocked like data, so a partition hides a close.
+	queue        []segment
+	isInputEnded bool
+	isOutputFull bool
+	// isDelayed is set from the first delayed segment on. Until then, one segment that cannot be delivered stops the reads.
+	isDelayed bool
+	// events is the registration of input with the forwarder.
+	events uint32
 }
 
 type segment struct {
 	data        []byte         // nil marks the end of the stream.
 	buffer      *segmentBuffer // The owner of data, or nil.
 	arrivalTime time.Time
-	// isQueued is set from the first delayed segment on. Until then, data is valid only while it is emitted.
-	isQueued bool
 }
 
-// forward copies input to output until input ends. The end of the stream is
-// delayed and blocked like data, so a partition hides the peer's close.
-func (path path) forward(ctx context.Context, output, input *net.TCPConn) {
-	var queue chan segment
-	var delivery sync.WaitGroup
-	path.readSegments(input, func(next segment) {
-		if !next.isQueued {
-			path.deliver(ctx, output, next)
+func (path *path) canRead() bool {
+	return !path.isInputEnded && (len(path.queue) == 0 || path.isDelayed && len(path.queue) < maxSegmentCount)
+}
+
+func (path *path) isFinished() bool { return path.isInputEnded && len(path.queue) == 0 }
+
+// readSegment queues what one read of input returns.
+func (path *path) readSegment() {
+	buffer := segmentBuffers.Get().(*segmentBuffer)
+	size, err := transferData(unix.SYS_RECVFROM, path.input, buffer[:])
+	delay := path.baseDelay + path.partitions.GetDelay(path.from, path.to)
+	path.isDelayed = path.isDelayed || delay > 0
+	next := segment{arrivalTime: time.Now().Add(delay)}
+	switch {
+	case size == 0:
+		segmentBuffers.Put(buffer)
+		if errors.Is(err, unix.EAGAIN) {
 			return
 		}
-		if queue == nil {
-			queue = make(chan segment, maxSegmentCount)
-			delivery.Go(func() { path.deliverQueue(ctx, output, queue) })
+		path.isInputEnded = true
+	case size < smallSegmentSize && path.isDelayed:
+		next.data = bytes.Clone(buffer[:size])
+		segmentBuffers.Put(buffer)
+	default:
+		next.data, next.buffer = buffer[:size], buffer
+	}
+	path.queue = append(path.queue, next)
+}
+
+// deliverSegments writes the segments that have arrived. It returns the arrival time of the next one, or
+// the zero time if there is none or it waits for a partition or for the receiver.
+func (path *path) deliverSegments() time.Time {
+	for len(path.queue) > 0 && !path.isOutputFull {
+		next := &path.queue[0]
+		if time.Until(next.arrivalTime) > 0 {
+			return next.arrivalTime
 		}
-		queue <- next
-	})
-	if queue != nil {
-		close(queue)
-	}
-	delivery.Wait()
-}
-
-func (path path) deliverQueue(ctx context.Context, output *net.TCPConn, queue <-chan segment) {
-	timer, err := newPreciseTimer()
-	if err == nil {
-		defer timer.file.Close()
-		defer context.AfterFunc(ctx, func() { _ = timer.file.SetReadDeadline(time.Now()) })()
-	}
-	for next := range queue {
-		if err == nil {
-			err = timer.sleepUntil(next.arrivalTime)
+		if isBlocked, _ := path.partitions.CheckPath(path.from, path.to); isBlocked {
+			break
 		}
-		if err != nil {
-			output.Close()
+		if next.data == nil {
+			_ = unix.Shutdown(path.output, unix.SHUT_WR) // The reverse path reports a closed receiver.
+		} else if !path.isSenderLost() {
+			// After any other error the data is discarded.
+			size, err := transferData(unix.SYS_SENDTO, path.output, next.data)
+			if size < len(next.data) && (err == nil || errors.Is(err, unix.EAGAIN)) {
+				next.data, path.isOutputFull = next.data[size:], true
+				break
+			}
 		}
-		path.deliver(ctx, output, next)
-	}
-	if err != nil && ctx.Err() == nil {
-		slog.Error("proxy cannot delay a connection", "error", err)
-	}
-}
-
-// deliver discards data that the receiver refuses. The opposite path reports the close.
-func (path path) deliver(ctx context.Context, output *net.TCPConn, next segment) {
-	if path.partitions.WaitForPath(ctx, path.from, path.to) != nil {
-		return
-	}
-	if next.data == nil {
-		_ = output.CloseWrite()
-		return
-	}
-	if !path.isSenderLost() {
-		_, _ = output.Write(next.data)
-	}
-	if next.buffer != nil {
-		segmentBuffers.Put(next.buffer)
-	}
-}
-
-func (path path) readSegments(input io.Reader, emit func(segment)) {
-	buffer, isQueued := segmentBuffers.Get().(*segmentBuffer), false
-	for {
-		size, err := input.Read(buffer[:])
-		delay := path.baseDelay + path.partitions.GetDelay(path.from, path.to)
-		isQueued = isQueued || delay > 0
-		next := segment{data: buffer[:size], arrivalTime: time.Now().Add(delay), isQueued: isQueued}
-		switch {
-		case err != nil:
-			next.data = nil
-			emit(next)
-			segmentBuffers.Put(buffer)
-			return
-		case !isQueued:
-		case size < smallSegmentSize:
-			next.data = bytes.Clone(next.data)
-		default:
-			next.buffer, buffer = buffer, segmentBuffers.Get().(*segmentBuffer)
+		if next.buffer != nil {
+			segmentBuffers.Put(next.buffer)
 		}
-		emit(next)
+		*next, path.queue = segment{}, path.queue[1:]
 	}
+	return time.Time{}
 }
 
-// preciseTimer sleeps on a timerfd. time.Sleep wakes up to 1 ms late, because
-// the Go runtime passes whole milliseconds to epoll_wait.
-type preciseTimer struct {
-	descriptor int
-	file       *os.File
-}
-
-func newPreciseTimer() (preciseTimer, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
-		return preciseTimer{}, os.NewSyscallError("timerfd_create", err)
+// transferData receives or sends without blocking. The call is raw, because any other wakes the runtime's monitor thread.
+func transferData(call uintptr, socket int, data []byte) (int, error) {
+	size, _, errno := unix.RawSyscall6(call, uintptr(socket), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)),
+		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
 	}
-	return preciseTimer{descriptor, os.NewFile(uintptr(descriptor), "timerfd")}, nil
-}
-
-func (timer preciseTimer) sleepUntil(deadline time.Time) error {
-	duration := time.Until(deadline)
-	if duration <= 0 {
-		return nil
-	}
-	if err := unix.TimerfdSettime(timer.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}, nil); err != nil {
-		return os.NewSyscallError("timerfd_settime", err)
-	}
-	var expirationCount [8]byte
-	_, err := timer.file.Read(expirationCount[:])
-	return err
+	return int(size), nil
 }

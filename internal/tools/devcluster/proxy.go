@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/tools/netsim"
+	"github.com/kivane/kivo/internal/transport"
 )
 
 const (
@@ -27,11 +28,36 @@ const (
 type network struct {
 	*netsim.Partitions
 	roundTrips netsim.RoundTrips
+	// isDirectInRegion makes the proxies redirect each connection within a region to its destination.
+	isDirectInRegion bool
+	// forwarders is indexed by the region of the host that connects.
+	forwarders map[string]*forwarder
 	// destinations maps a node's address to its netsim.Host. The proxies refuse other addresses.
 	destinations sync.Map
 	// lossCounts maps the name of a host to its number of calls of discardSentData.
 	lossCounts sync.Map
 	goroutines sync.WaitGroup
+}
+
+// errDirectPath is the result of connect for a connection that needs no tunnel.
+var errDirectPath = errors.New("the destination is in the same region")
+
+// startForwarders precedes serveProxy. The forwarders stop when ctx ends.
+func (network *network) startForwarders(ctx context.Context) error {
+	network.forwarders = map[string]*forwarder{}
+	for _, region := range netsim.Regions() {
+		started, err := newForwarder()
+		if err != nil {
+			return fmt.Errorf("start the proxies of %s: %w", region, err)
+		}
+		network.forwarders[region] = started
+		network.goroutines.Go(func() {
+			if err := started.run(ctx, network.Partitions); err != nil {
+				slog.Error("proxies stopped", "region", region, "error", err)
+			}
+		})
+	}
+	return nil
 }
 
 // serveProxy serves the outgoing connections of source until ctx ends.
@@ -56,19 +82,21 @@ func (network *network) serveTunnel(ctx context.Context, client *net.TCPConn, so
 	defer client.Close()
 	defer context.AfterFunc(ctx, func() { client.Close() })()
 	server, destination, err := network.connect(ctx, client, source)
-	if err != nil {
+	if errors.Is(err, errDirectPath) {
+		fmt.Fprintf(client, "HTTP/1.1 %d %v\r\n\r\n", transport.StatusConnectDirectly, err)
+		return
+	} else if err != nil {
 		fmt.Fprintf(client, "HTTP/1.1 502 %v\r\n\r\n", err)
 		return
 	}
 	defer server.Close()
-	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if _, err := io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n"); err != nil {
 		return
 	}
-	var directions sync.WaitGroup
-	directions.Go(func() { network.newPath(source, destination).forward(ctx, server, client) })
-	directions.Go(func() { network.newPath(destination, source).forward(ctx, client, server) })
-	directions.Wait()
+	err = network.forwarders[source.Region].addTunnel(client, server, network.newPath(source, destination), network.newPath(destination, source))
+	if err != nil && ctx.Err() == nil {
+		slog.Error("proxy cannot forward a connection", "host", source.Name, "error", err)
+	}
 }
 
 // connect reads the request and takes as long as a TCP handshake with the destination would.
@@ -85,6 +113,9 @@ func (network *network) connect(ctx context.Context, client net.Conn, source net
 	if request.Method != http.MethodConnect || !isNode {
 		return nil, destination, fmt.Errorf("%q is not a started node of this dev cluster", request.Host)
 	}
+	if network.isDirectInRegion && source.Region == destination.Region {
+		return nil, destination, errDirectPath
+	}
 	time.Sleep(network.roundTrips.Get(source.Region, destination.Region))
 	if err := cmp.Or(network.WaitForPath(ctx, source, destination), network.WaitForPath(ctx, destination, source)); err != nil {
 		return nil, destination, err
@@ -96,10 +127,10 @@ func (network *network) connect(ctx context.Context, client net.Conn, source net
 	return server.(*net.TCPConn), destination, nil
 }
 
-func (network *network) newPath(from, to netsim.Host) path {
+func (network *network) newPath(from, to netsim.Host) *path {
 	lossCount := network.getLossCount(from.Name)
 	initialCount := lossCount.Load()
-	return path{
+	return &path{
 		partitions: network.Partitions, from: from, to: to, baseDelay: network.roundTrips.Get(from.Region, to.Region) / 2,
 		isSenderLost: func() bool { return lossCount.Load() != initialCount },
 	}

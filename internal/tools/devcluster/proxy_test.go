@@ -1,8 +1,11 @@
 package devcluster
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"testing"
@@ -17,10 +20,14 @@ import (
 const testRoundTrip = 30 * time.Millisecond
 
 // connectThroughProxy returns both ends of a connection from east to west, and east's dialer.
-func connectThroughProxy(t testing.TB) (proxies *network, dial transport.Dialer, east, west net.Conn) {
+func connectThroughProxy(t testing.TB, options ...func(*network)) (proxies *network, dial transport.Dialer, east, west net.Conn) {
 	proxies = &network{Partitions: netsim.NewPartitions(), roundTrips: netsim.DefaultRoundTrips()}
+	for _, option := range options {
+		option(proxies)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(func() { cancel(); proxies.goroutines.Wait() })
+	require.NoError(t, proxies.startForwarders(ctx))
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	proxies.serveProxy(ctx, proxy, netsim.Host{Name: "east-0", Region: "east"})
@@ -93,6 +100,34 @@ func TestProxyConnectsOnlyToNodes(t *testing.T) {
 	defer other.Close()
 	_, err = dial(t.Context(), other.Addr().String())
 	require.ErrorContains(t, err, "is not a started node")
+}
+
+func TestProxyKeepsTheDataOfAReceiverThatReadsLate(t *testing.T) {
+	_, _, east, west := connectThroughProxy(t)
+	sent := make([]byte, 32<<20) // This exceeds the buffers of the sockets.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+	_, err := east.Write(sent)
+	require.NoError(t, err)
+	require.NoError(t, east.Close())
+	received, err := io.ReadAll(west)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(sent, received), "received %d bytes of %d, or other ones", len(received), len(sent))
+}
+
+func TestProxyRedirectsOnlyConnectionsWithinARegion(t *testing.T) {
+	proxies, dial, _, _ := connectThroughProxy(t, func(proxies *network) { proxies.isDirectInRegion = true })
+	for region, isDirect := range map[string]bool{"east": true, "west": false} {
+		node, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		proxies.destinations.Store(node.Addr().String(), netsim.Host{Name: region + "-node-1", Region: region})
+		connection, err := dial(t.Context(), node.Addr().String())
+		require.NoError(t, err)
+		require.Equal(t, isDirect, connection.RemoteAddr().String() == node.Addr().String(), region)
+		require.NoError(t, errors.Join(connection.Close(), node.Close()))
+	}
+	for target, isAllowed := range map[string]bool{"east": true, "east-west": true, "east>*": true, "east-0": false, "west>east-node-0": false} {
+		require.Equal(t, isAllowed, isBetweenRegions(target), target)
+	}
 }
 
 func BenchmarkProxyRoundTrip(b *testing.B) {

@@ -1,0 +1,69 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	// requestsPerProcessor is a rate, per second, that leaves a processor mostly idle.
+	requestsPerProcessor = 500
+	// monitorTimerSlack is the period of the runtime's monitor thread in a process whose workers block their threads.
+	monitorTimerSlack = 200 * time.Millisecond
+	// spareProcessorCount is for the goroutines of a client process that are not workers.
+	spareProcessorCount = 4
+)
+
+// threadPolicy adapts the Go scheduler to a process that makes blocking system calls. Its monitor thread polls every
+// 20 µs during such a call, to pass the caller's processor on, and that costs more than the call (journal/load-generator.md).
+type threadPolicy struct {
+	// isBlocking gives each worker a thread and a processor of its own, so that the monitor is not needed.
+	isBlocking bool
+
+	mu          sync.Mutex
+	workerCount int
+}
+
+func newThreadPolicy(assigned assignment) *threadPolicy {
+	config, policy := assigned.Config, &threadPolicy{}
+	if assigned.Targets[0].MountPath == "" || config.Workload == "bulk" {
+		return policy
+	}
+	if policy.isBlocking = slowDownMonitor() == nil; policy.isBlocking {
+		runtime.GOMAXPROCS(2 * spareProcessorCount)
+	} else {
+		// Without an idle processor the monitor acts at once, and then sleeps.
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+int(config.Rate/float64(config.ProcessCount)/requestsPerProcessor)))
+	}
+	return policy
+}
+
+// slowDownMonitor sets the timer slack of the monitor, which is the first thread that the runtime starts. It needs CAP_SYS_NICE.
+func slowDownMonitor() error {
+	directory, err := os.Open("/proc/self/task")
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	threads, err := directory.Readdirnames(2) // Linux lists them in the order of their creation.
+	if len(threads) < 2 {
+		return errors.Join(fmt.Errorf("the process has %d threads, expected at least 2", len(threads)), err)
+	}
+	return os.WriteFile("/proc/"+threads[1]+"/timerslack_ns", strconv.AppendInt(nil, monitorTimerSlack.Nanoseconds(), 10), 0)
+}
+
+// newTimer is called once by each worker.
+func (p *threadPolicy) newTimer(ctx context.Context) (arrivalTimer, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.workerCount++; p.isBlocking && p.workerCount+spareProcessorCount > runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(2 * runtime.GOMAXPROCS(0))
+	}
+	return newPreciseTimer(ctx, p.isBlocking)
+}
