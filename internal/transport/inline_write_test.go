@@ -50,11 +50,36 @@ func TestReleaseFlushesHeldItemsAsOneBatchAndLeavesLargeOnesToRun(t *testing.T) 
 		sender.Release()
 
 		require.NoError(t, sender.TrySendNow(maxInlineSize+1))
-		synctest.Wait()
+		time.Sleep(minSingleFlushInterval)
 		require.NoError(t, sender.TrySendNow(100))
 		close(unblock)
 		synctest.Wait()
 		require.Len(t, batchLengths, 2)
+	})
+}
+
+func TestOnlySparseSingleItemsAreFlushedInline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var flushCount atomic.Int64
+		var unblock chan struct{}
+		sender, _ := startInlineSender(t, SenderLimits{QueueSize: 1 << 20, BatchSize: 1 << 20}, func([]int) error {
+			if flushCount.Add(1); unblock != nil {
+				<-unblock // An inline flush would deadlock.
+			}
+			return nil
+		})
+		for count := range 3 {
+			time.Sleep(minSingleFlushInterval)
+			require.NoError(t, sender.TrySendNow(100))
+			require.EqualValues(t, count+1, flushCount.Load())
+		}
+		unblock = make(chan struct{})
+		for range 100 {
+			require.NoError(t, sender.TrySendNow(100))
+		}
+		close(unblock)
+		synctest.Wait()
+		require.LessOrEqual(t, flushCount.Load(), int64(3+2))
 	})
 }
 
@@ -117,7 +142,9 @@ func TestReleaseNeverWaitsForAPeerThatStopsReading(t *testing.T) {
 	sender.AllowInline(stream.Context()) // Waits for the flush of Run, so that the next ones are inline.
 	require.NotNil(t, sender.writer)
 	for item := 1; item < itemCount; item++ {
-		require.NoError(t, sender.TrySendNow(item))
+		sender.Hold()
+		require.NoError(t, sender.TrySend(item))
+		sender.Release()
 	}
 	close(resume)
 	for item := range itemCount {

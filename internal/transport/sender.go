@@ -24,6 +24,9 @@ const itemOverhead = 32
 // maxInlineSize bounds the items that Release flushes on its caller's goroutine, in bytes.
 const maxInlineSize = 128 << 10
 
+// minSingleFlushInterval is the least time since the previous ReleaseSingle at which the next one flushes.
+const minSingleFlushInterval = 100 * time.Microsecond
+
 // flushBurstCount is the number of flushes that an idle Sender makes before MinInterval applies.
 const flushBurstCount = 4
 
@@ -56,11 +59,13 @@ type Sender[T any] struct {
 	// writer is nil unless AllowInline has found one.
 	writer inlineWriter
 
-	mu         sync.Mutex
-	queue      sendQueue[T]
-	holdCount  int
-	isClosed   bool
-	spaceFreed chan struct{} // Non-nil while a Send waits.
+	mu        sync.Mutex
+	queue     sendQueue[T]
+	holdCount int
+	// lastSingleTime is that of the last ReleaseSingle.
+	lastSingleTime time.Time
+	isClosed       bool
+	spaceFreed     chan struct{} // Non-nil while a Send waits.
 }
 
 type sendQueue[T any] struct {
@@ -91,20 +96,30 @@ func (sender *Sender[T]) Hold() {
 
 // Release ends one Hold and flushes the queue, even if other holds remain. It never
 // blocks: if the stream is busy or the items are large, it leaves them to Run.
-func (sender *Sender[T]) Release() {
+func (sender *Sender[T]) Release() { sender.release(false) }
+
+// ReleaseSingle is Release for a caller that has no batch, only one item. While such
+// calls are frequent it leaves the items to Run, so that they do not cost a flush each.
+func (sender *Sender[T]) ReleaseSingle() { sender.release(true) }
+
+func (sender *Sender[T]) release(isSingle bool) {
 	sender.mu.Lock()
 	sender.holdCount--
-	isEmpty := len(sender.queue.items) == 0
+	isEmpty, isFrequent := len(sender.queue.items) == 0, false
+	if isSingle {
+		now := time.Now()
+		isFrequent, sender.lastSingleTime = now.Sub(sender.lastSingleTime) < minSingleFlushInterval, now
+	}
 	sender.mu.Unlock()
-	if !isEmpty && !sender.tryFlushInline() {
+	if !isEmpty && (isFrequent || !sender.tryFlushInline()) {
 		sender.wakeFlusher()
 	}
 }
 
-// TrySendNow is TrySend between Hold and Release.
+// TrySendNow is TrySend between Hold and ReleaseSingle.
 func (sender *Sender[T]) TrySendNow(item T) error {
 	sender.Hold()
-	defer sender.Release()
+	defer sender.ReleaseSingle()
 	return sender.TrySend(item)
 }
 

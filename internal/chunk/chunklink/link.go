@@ -138,6 +138,11 @@ func (link *Link) Send(request *Request) {
 	}
 	channel := &link.channels[chunk.GetSizeClass(request.size)]
 	channel.mu.Lock()
+	if channel.class == chunk.Small && len(channel.streams) > 0 {
+		sender := channel.streams[0].sender
+		sender.Hold()
+		defer sender.ReleaseSingle()
+	}
 	channel.queue = append(channel.queue, request)
 	channel.backlogSize += chunk.GetMemoryWeight(request.size)
 	dropped := channel.dispatchLocked(request.queueTime)

@@ -76,6 +76,8 @@ func (node *testNode) NewStream(ctx context.Context, _ *grpc.StreamDesc, _ strin
 	return &testStream{ctx: ctx, node: node, incoming: results, outgoing: batches}, nil
 }
 
+func (stream *testStream) Context() context.Context { return stream.ctx }
+
 func (stream *testStream) SendMsg(value any) error {
 	frame := value.(*chunk.Frame)
 	encoded := make([]byte, frame.Message.SizeVT())

@@ -68,7 +68,11 @@ func (incoming *Incoming) sendResult(result result) {
 	if !incoming.serviceStart.IsZero() {
 		result.message.ServiceMicroseconds = uint64(time.Since(incoming.serviceStart).Microseconds())
 	}
-	if err := incoming.receiver.results.TrySend(result); err != nil {
+	send := incoming.receiver.results.TrySendNow
+	if incoming.receiver.handler.AnswersInBatches {
+		send = incoming.receiver.results.TrySend
+	}
+	if err := send(result); err != nil {
 		incoming.receiver.cancel(err)
 	}
 }
@@ -77,6 +81,8 @@ func (incoming *Incoming) sendResult(result result) {
 type Handler struct {
 	// HasData means that the requests are uploads.
 	HasData bool
+	// AnswersInBatches means that one goroutine answers several requests in a row. Otherwise each answer may be written at once.
+	AnswersInBatches bool
 	// Handle is called for one request at a time, and holds up the stream while it blocks. For an upload it
 	// reads at most Reference.Size bytes from data. It has the request answered once, then or later.
 	Handle func(ctx context.Context, incoming *Incoming, data io.Reader)
@@ -99,6 +105,7 @@ func Serve(ctx context.Context, call grpc.ServerStream, workers *sync.WaitGroup,
 	defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
 	limits := transport.SenderLimits{QueueSize: resultQueueSize, BatchSize: maxBatchSize}
 	receiver := &receiver{handler: handler, results: transport.NewSender(limits, result.getWeight), cancel: cancel}
+	receiver.results.AllowInline(call.Context())
 	workers.Go(func() { cancel(receiver.receiveBatches(callCtx, call)) })
 	workers.Go(func() {
 		cancel(receiver.results.Run(callCtx, func(results []result) error { return sendResults(call, results, handler.GetHealthDigest()) }))

@@ -73,6 +73,7 @@ func (stream *stream) run() error {
 		if err != nil {
 			return chunk.FromStatus(err)
 		}
+		stream.sender.AllowInline(call.Context())
 		tasks.Go(func() error {
 			// After io.EOF the status comes from RecvMsg.
 			if err := stream.sender.Run(ctx, func(batch []*Request) error { return sendBatch(call, batch) }); !errors.Is(err, io.EOF) {

@@ -36,7 +36,7 @@ func (transfers *transferHandler) startRead(ctx context.Context, incoming *chunk
 		return err
 	}
 	incoming.BeginService()
-	transfers.users.Go(func() {
+	transfers.readers.startJob(func() {
 		defer transfers.readBudget.release(span.Size())
 		content, err := transfers.readSpan(ctx, incoming.Reference, span, incoming.Header.PlacementVersion)
 		if err != nil {

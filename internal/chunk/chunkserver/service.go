@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunk/chunklink"
 	"github.com/kivane/kivo/internal/chunk/chunkstore"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/storage/disk"
@@ -39,7 +40,8 @@ type chunksService struct {
 
 func (service chunksService) Upload(stream chunkpb.Chunks_UploadServer) error {
 	_, err := serveCall(service.server, func(replica *replica) (any, error) {
-		return nil, replica.transfers.serveStream(replica.ctx, stream, true, newUploader(stream.Context(), replica.transfers).startUpload)
+		uploader := newUploader(stream.Context(), replica.transfers)
+		return nil, replica.transfers.serveStream(replica.ctx, stream, chunklink.Handler{HasData: true}, uploader.startUpload)
 	})
 	return err
 }
@@ -49,7 +51,7 @@ func (service chunksService) Read(stream chunkpb.Chunks_ReadServer) error {
 		// Ending the stream fails the reads that the disk holds, so that their senders turn to another region.
 		ctx, cancel := replica.cancelAtNextHang(replica.ctx)
 		defer cancel(nil)
-		return nil, replica.transfers.serveStream(ctx, stream, false, replica.transfers.startRead)
+		return nil, replica.transfers.serveStream(ctx, stream, chunklink.Handler{}, replica.transfers.startRead)
 	})
 	return err
 }
@@ -85,7 +87,8 @@ type replicationService struct {
 
 func (service replicationService) Put(stream chunkpb.Replication_PutServer) error {
 	_, err := serveCall(service.server, func(replica *replica) (any, error) {
-		return nil, replica.transfers.serveStream(replica.ctx, stream, true, replica.transfers.startPut)
+		handler := chunklink.Handler{HasData: true, AnswersInBatches: true}
+		return nil, replica.transfers.serveStream(replica.ctx, stream, handler, replica.transfers.startPut)
 	})
 	return err
 }

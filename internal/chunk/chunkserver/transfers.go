@@ -20,28 +20,29 @@ type transferHandler struct {
 	reporter *reporter
 	// Uploads that this node forwards wait for its peers' puts, so the two must not share a budget.
 	uploadBudget, putBudget, readBudget byteBudget
+	readers                             *workerPool
 }
 
 func newTransferHandler(view *clusterView, garbage *garbageTracker, reporter *reporter) *transferHandler {
 	return &transferHandler{
 		openStore: view.openStore, view: view, garbage: garbage, reporter: reporter,
 		uploadBudget: newByteBudget(), putBudget: newByteBudget(), readBudget: newByteBudget(),
+		readers: newWorkerPool(view.ctx, &view.users),
 	}
 }
 
-// serveStream passes each request of stream to start, which returns an error or has the request answered later.
+// serveStream completes handler so that it passes each request of stream to start, which returns an error or has the request answered later.
 func (transfers *transferHandler) serveStream(
-	ctx context.Context, stream grpc.ServerStream, hasData bool, start func(context.Context, *chunklink.Incoming, io.Reader) error,
+	ctx context.Context, stream grpc.ServerStream, handler chunklink.Handler,
+	start func(context.Context, *chunklink.Incoming, io.Reader) error,
 ) error {
-	return chunklink.Serve(ctx, stream, &transfers.users, chunklink.Handler{
-		HasData:         hasData,
-		GetHealthDigest: transfers.reporter.healthDigest.Load,
-		Handle: func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) {
-			if err := start(ctx, incoming, data); err != nil {
-				incoming.Answer(transfers.qualifyNoSpace(err))
-			}
-		},
-	})
+	handler.GetHealthDigest = transfers.reporter.healthDigest.Load
+	handler.Handle = func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) {
+		if err := start(ctx, incoming, data); err != nil {
+			incoming.Answer(transfers.qualifyNoSpace(err))
+		}
+	}
+	return chunklink.Serve(ctx, stream, &transfers.users, handler)
 }
 
 // checkAcknowledgement decides whether a chunk that has just been stored counts

@@ -33,6 +33,7 @@ func (store *Store) runCompaction() {
 	for {
 		select {
 		case <-ticker.C:
+			store.openSegments.releaseAll()
 			store.measureSpace()
 		case <-store.compactionSignal:
 		case <-store.ctx.Done():
@@ -148,6 +149,7 @@ func (store *Store) removeSegments(ids []segmentID) error {
 	if err := store.Sync(); err != nil {
 		return err
 	}
+	store.openSegments.releaseAll()
 	for _, id := range ids {
 		if err := store.removeSegmentFile(id); err != nil {
 			return err

@@ -147,7 +147,7 @@ func (store *Store) getEntry(reader pebble.Reader, id chunk.ID) (entry, error) {
 
 // GetState returns what the store knows of a chunk.
 func (store *Store) GetState(id chunk.ID) (State, error) {
-	found, err := store.getEntry(store.index, id)
+	found, err := store.getCachedEntry(id)
 	return found.state, err
 }
 

@@ -2,6 +2,9 @@ package chunkstore
 
 import (
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/chunk"
 )
@@ -17,11 +20,14 @@ type queueLayout struct {
 	fillsAhead bool
 	// capacity is the number of requests above which StartPut blocks.
 	capacity int
+	// minSyncInterval, unless 0, is the least mean time between two batches while few bytes wait.
+	minSyncInterval time.Duration
 }
 
 var (
 	uploadLayouts = [chunk.SizeClassCount]queueLayout{
-		chunk.Small:  {writerCount: 2, syncCount: 1, fillsAhead: true, capacity: 32 << 10},
+		// The commit that runs beside an upload waits for three iterations of the Raft loop, so this interval delays no save.
+		chunk.Small:  {writerCount: 2, syncCount: 1, fillsAhead: true, capacity: 32 << 10, minSyncInterval: 2 * time.Millisecond},
 		chunk.Medium: {writerCount: 3, syncCount: 3, isPadded: true, capacity: 2 << 10},
 		chunk.Bulk:   {writerCount: 4, syncCount: 4, isPadded: true, capacity: 512},
 	}
@@ -31,9 +37,13 @@ var (
 // A group commit takes no further request once it has groupCommitSize bytes.
 const groupCommitSize = 2 << 20
 
+// An idle queue writes syncBurstCount batches before minSyncInterval applies. So does one with a backlog of maxDelayedSize bytes.
+const syncBurstCount, maxDelayedSize = 4, groupCommitSize / 4
+
 type writeQueue struct {
 	queueLayout
-	requests chan *appendRequest
+	syncLimiter *rate.Limiter
+	requests    chan *appendRequest
 	// turns holds one value for each writer that collects or writes a batch.
 	turns       chan struct{}
 	backlogSize atomic.Int64 // chunk.GetMemoryWeight of the unfinished requests.
@@ -51,6 +61,7 @@ type appendRequest struct {
 // startWriters returns the queue that the new writers share.
 func (store *Store) startWriters(layout queueLayout) *writeQueue {
 	queue := &writeQueue{queueLayout: layout, requests: make(chan *appendRequest, layout.capacity), turns: make(chan struct{}, layout.syncCount)}
+	queue.syncLimiter = rate.NewLimiter(rate.Every(layout.minSyncInterval), syncBurstCount)
 	for range layout.writerCount {
 		writer := &segmentWriter{store: store, queue: queue, sealSignal: make(chan struct{}, 1)}
 		store.writers.Go(writer.run)
@@ -94,8 +105,12 @@ func (store *Store) GetBacklogSize(class chunk.SizeClass) int {
 	return int(store.queues[class].backlogSize.Load())
 }
 
-// collectRequests appends waiting requests to batch, which has one.
+// collectRequests appends waiting requests to batch, which has one. A busy queue first lets more arrive, because a
+// sync, an index update and a frame of acknowledgements cost the same for any number of small chunks.
 func (queue *writeQueue) collectRequests(batch []*appendRequest) []*appendRequest {
+	if queue.backlogSize.Load() < maxDelayedSize {
+		time.Sleep(queue.syncLimiter.Reserve().Delay())
+	}
 	for size := len(batch[0].bytes); size < groupCommitSize; {
 		select {
 		case request, isOpen := <-queue.requests:

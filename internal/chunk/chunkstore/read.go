@@ -43,7 +43,7 @@ func (store *Store) readSpan(reference chunk.Reference, span chunk.Span, source 
 
 func (store *Store) readContent(reference chunk.Reference, span chunk.Span, content []byte, source readSource) error {
 	for {
-		found, err := store.getEntry(store.index, reference.ID)
+		found, err := store.getCachedEntry(reference.ID)
 		if err != nil {
 			return err
 		}
@@ -77,18 +77,25 @@ func isDamage(err error) bool {
 	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || disk.IsFileDamaged(err)
 }
 
-// readRecord opens the segment for each read, which is cheap compared with the request and bounds open descriptors.
 func (store *Store) readRecord(found entry, span chunk.Span, content []byte, source readSource) error {
+	if source == sourceCache {
+		file, err := store.acquireSegment(found.location.segment)
+		if err != nil {
+			return err
+		}
+		defer file.release()
+		return readVerifiedSpan(file.File, found, span, content)
+	}
 	file, err := store.config.FS.Open(store.getSegmentPath(found.location.segment))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	var reader io.ReaderAt = file
-	if source == sourceDisk {
-		enableDirectIO(file)
-		reader = directReader{file}
-	}
+	enableDirectIO(file)
+	return readVerifiedSpan(directReader{file}, found, span, content)
+}
+
+func readVerifiedSpan(reader io.ReaderAt, found entry, span chunk.Span, content []byte) (err error) {
 	tableOffset, tableSize := found.location.offset+int64(recordHeaderSize), chunk.TableSize(found.reference.Size)
 	if span.Start == 0 {
 		_, err = reader.ReadAt(content, tableOffset)

@@ -29,6 +29,7 @@ func recoverStore(config Config) (*Store, error) {
 		maxSegmentSize:   defaultSegmentSize,
 		epoch:            rand.Uint64() | 1,
 		epochEnds:        map[uint64]uint64{},
+		recentEntries:    recentEntries{slots: new([recentEntryCount]entry)},
 		compactionSignal: make(chan struct{}, 1),
 	}
 	if config.Capacity != 0 {

@@ -50,6 +50,8 @@ type Store struct {
 	queues         [chunk.SizeClassCount]*writeQueue
 	// backgroundQueue takes compaction and small repairs.
 	backgroundQueue *writeQueue
+	recentEntries   recentEntries
+	openSegments    openSegments
 	// compactionSignal holds at most one pending notification.
 	compactionSignal chan struct{}
 
@@ -112,6 +114,7 @@ func (store *Store) Close() error {
 		close(queue.requests)
 	}
 	store.writers.Wait()
+	store.openSegments.releaseAll()
 	err := store.index.Close()
 	if errors.Is(context.Cause(store.ctx), errIndexCorrupt) {
 		err = removeIndex(store.config.FS, store.config.Directory)

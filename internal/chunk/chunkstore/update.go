@@ -38,6 +38,8 @@ type indexUpdate struct {
 	batch    *pebble.Batch
 	segments map[segmentID]struct{}
 	groups   map[chunk.GroupID]struct{}
+	// changedEntries lists the new entries, in order. A removed one is absent and keeps its reference.
+	changedEntries []entry
 }
 
 // updateIndex commits, without a sync, what apply does while it holds store.mu.
@@ -71,7 +73,12 @@ func (store *Store) updateIndex(apply func(*indexUpdate) error) error {
 	if err := store.mu.batches.Append(update.batch); err != nil {
 		return store.checkIndexError(err)
 	}
-	return store.checkIndexError(update.batch.Commit(pebble.NoSync))
+	store.recentEntries.remove(update.changedEntries)
+	if err := update.batch.Commit(pebble.NoSync); err != nil {
+		return store.checkIndexError(err)
+	}
+	store.recentEntries.insert(update.changedEntries)
+	return nil
 }
 
 // Writes to a batch fail only for keys and values of gigabytes.
@@ -101,6 +108,7 @@ func (update *indexUpdate) replaceEntry(previous, next entry) {
 	}
 	if next.state == StateAbsent {
 		update.deleteKey(makeChunkKey(previous.reference.ID))
+		update.changedEntries = append(update.changedEntries, entry{reference: previous.reference})
 		return
 	}
 	if next.sequence == 0 {
@@ -115,6 +123,7 @@ func (update *indexUpdate) replaceEntry(previous, next entry) {
 	}
 	update.store.mu.counterBounds.raise(next.reference.ID)
 	update.setKey(makeChunkKey(next.reference.ID), next.encode())
+	update.changedEntries = append(update.changedEntries, next)
 }
 
 func (update *indexUpdate) appendChange(changed entry) (sequence uint64) {
