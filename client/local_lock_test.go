@@ -115,7 +115,7 @@ func TestNextHolderOfALocalLockSeesChangesOfOtherFiles(t *testing.T) {
 func TestDirectoryThatAnotherRegionLocksInIsNotDelegated(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
-		east.countLockTrips("west/b")
+		east.countLockTrips("west/a")
 		for range 3 {
 			for _, locker := range []*testClient{west, east} {
 				time.Sleep(lockIdleTime)

@@ -62,3 +62,25 @@ A request for the right after the grant would add a whole commit, and was not me
 - A file that was merely created in a delegated directory kept an irrevocable lease until its last close. The client now returns it at the commit.
 
 Review found all five. The random fault test found none of them, since it has no snapshots or partial partitions.
+
+## Single files
+
+Shopping carts and sessions of all regions often share one directory, while each file stays in one region. That directory is contended for good, so each update paid a commit for its lock.
+
+| Option (the rejected ones by reasoning) | Outcome |
+|---|---|
+| Let whichever region has the file's write right grant its locks | New files would qualify at once. But a right moves past a silent holder, which is safe only because no other replica grants that lock. |
+| Delegate a file at its first lock | A file that each region locks once would cost every later region a yield, and files that are never locked again would fill the table. |
+| Keep the candidates and cool-downs in the replicated state | Every logged lock would store a record. |
+| **Each replica remembers the logged requests, and marks its region's second one** | Chosen. Apply checks only what safety needs. A restart forgets the history, which costs one more logged lock. |
+
+The scope is the file's own inode, so contention, yields, enrollments and freezes are those of directories, and clients did not change. A region other than the owner used to
+give up the write right when it returned a lock. It keeps that of a delegated file, or the next local lock would take a trip for the right.
+
+| Open, `flock`, read, write and close, p50 in ms (east / west / europe), one run on a shared host | |
+|---|---|
+| Before | 76 / 78 / 176 |
+| After | 39 / 41 / 80 |
+
+**Cost.** The first lock of another region on a delegated file waits for the yield: up to three more trips, at most once a minute per file. When a region is cut off, the files that
+it locked within the last minute are frozen for up to 10 s, where a logged lock blocked only those of the last second. Each delegation ends with one more entry.

@@ -12,23 +12,27 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// delegationIdleTime is the time without a lock after which a replica yields a directory, so that a failure does not freeze it.
+// delegationIdleTime is the time without a lock after which a replica yields a scope, so that a failure does not freeze it.
 const delegationIdleTime = time.Minute
 
-// lockLeaseState is the replica's part in the directories whose locks are delegated to it.
+// ticksPerIdleScan is the period of the search for idle scopes. A contended one is found at the next tick.
+const ticksPerIdleScan = 20
+
+// lockLeaseState is the replica's part in the directories and files whose locks are delegated to it.
 //
 // A write lease that covers locks lets its holder lock the file without the log. No other session knows
 // whether it has, so the lease is never revoked. That lasts until its return, or the end of the holder's enrollment.
 type lockLeaseState struct {
-	// useTimes holds when each directory last got such a lease, and isYielding those whose yield is in flight.
+	// useTimes holds when each scope last got such a lease, and isYielding those whose yield is in flight.
 	useTimes   map[volume.InodeID]time.Time
 	isYielding map[volume.InodeID]bool
 	// parked holds the requests that wait for a yield, or for the end of a freeze.
-	parked []*call
+	parked  []*call
+	history fileLockHistory
 }
 
 func newLockLeaseState() lockLeaseState {
-	return lockLeaseState{useTimes: map[volume.InodeID]time.Time{}, isYielding: map[volume.InodeID]bool{}}
+	return lockLeaseState{useTimes: map[volume.InodeID]time.Time{}, isYielding: map[volume.InodeID]bool{}, history: newFileLockHistory()}
 }
 
 // startLockLease answers with a lease that covers locks, or with none if the client must ask the log.
@@ -45,11 +49,11 @@ func (replica *Replica) startLockLease(current *call, now time.Time) {
 	}
 }
 
-// findUnlockedScope returns the directory that governs the locks of a file, and whether the file exists and the log has none of them.
+// findUnlockedScope returns the scope that governs the locks of a file, and whether the file exists and the log has none of them.
 func (replica *Replica) findUnlockedScope(asked *metapb.AcquireWriteLease) (scope volume.InodeID, isUnlocked bool) {
 	inode := volume.InodeID(asked.Inode)
-	scope, isFound := namespace.GetLockScope(replica.store, inode)
-	return scope, isFound && !lock.HasTable(replica.store, inode, asked.GetLockKind())
+	directory, isFound := namespace.GetLockScope(replica.store, inode)
+	return replica.state.Delegations.SelectScope(inode, directory), isFound && !lock.HasTable(replica.store, inode, asked.GetLockKind())
 }
 
 // getLockEnrollment returns the index of the enrollment under which session may get leases with locks in scope, or 0.
@@ -103,13 +107,42 @@ func (replica *Replica) resumeLockLeases(now time.Time) {
 	}
 }
 
-// yieldDelegations gives back the directories that are contended or idle, once their leases with locks have ended.
+// requestFileDelegation marks entry, which this replica is about to propose, if its lock's file stays in this region.
+func (replica *Replica) requestFileDelegation(entry *metapb.LogEntry, now time.Time) {
+	operation := entry.GetOperation().GetLock()
+	if lock.IsDelegable(operation) && replica.state != nil && replica.state.Version.HasFileDelegations() {
+		entry.RequestsFileDelegation = replica.locks.history.isDelegationDue(volume.InodeID(operation.Inode), now)
+	}
+}
+
+// observeLockRequest adds an applied entry to the history, if it requests a lock.
+func (replica *Replica) observeLockRequest(entry *appliedEntry) {
+	operation := entry.GetOperation().GetLock()
+	if !lock.IsDelegable(operation) {
+		return
+	}
+	file, isOwn := volume.InodeID(operation.Inode), volume.Region(entry.Region) == replica.Region
+	replica.locks.history.recordRequest(file, isOwn, entry.now)
+	if isOwn && replica.state.Delegations.GetIndex(file) == entry.index {
+		replica.Metrics.fileDelegations.Inc()
+	}
+}
+
+func (replica *Replica) isOwnScope(scope volume.InodeID) bool {
+	status, region := replica.state.Delegations.GetStatus(scope)
+	return (status == lock.Delegated || status == lock.Contended) && region == replica.Region && replica.holdsGeneration()
+}
+
+// yieldDelegations gives back the scopes that are contended or idle, once their leases with locks have ended.
 func (replica *Replica) yieldDelegations(now time.Time) {
-	state, due := &replica.locks, map[volume.InodeID]uint64{}
-	for scope, index := range replica.state.Delegations.All() {
-		switch status, region := replica.state.Delegations.GetStatus(scope); {
-		case status != lock.Delegated && status != lock.Contended || region != replica.Region || !replica.holdsGeneration():
-			delete(state.useTimes, scope)
+	state, due, candidates := &replica.locks, map[volume.InodeID]uint64{}, replica.state.Delegations.AllContended()
+	if replica.schedule.tickCount%ticksPerIdleScan == 0 {
+		candidates = replica.state.Delegations.All()
+		maps.DeleteFunc(state.useTimes, func(scope volume.InodeID, _ time.Time) bool { return !replica.isOwnScope(scope) })
+	}
+	for scope, index := range candidates {
+		switch status, _ := replica.state.Delegations.GetStatus(scope); {
+		case !replica.isOwnScope(scope):
 		case state.useTimes[scope].IsZero() && status == lock.Delegated:
 			state.useTimes[scope] = now
 		case !state.isYielding[scope] && (status == lock.Contended || now.Sub(state.useTimes[scope]) >= delegationIdleTime):
@@ -120,14 +153,15 @@ func (replica *Replica) yieldDelegations(now time.Time) {
 		return
 	}
 	unused := maps.Clone(due)
-	for granted := range replica.writeLeases.All() {
-		if _, isDue := due[granted.LockScope]; isDue && granted.LockEnrollment != 0 {
-			delete(unused, granted.LockScope)
-			if status, _ := replica.state.Delegations.GetStatus(granted.LockScope); status == lock.Contended {
-				replica.writeLeases.RecallLease(granted, now)
-			} else {
-				state.useTimes[granted.LockScope] = now
-			}
+	isInDueScope := func(granted *lease.WriteLease) bool {
+		return granted.LockEnrollment != 0 && due[granted.LockScope] != 0
+	}
+	for _, granted := range replica.writeLeases.Select(isInDueScope) {
+		delete(unused, granted.LockScope)
+		if status, _ := replica.state.Delegations.GetStatus(granted.LockScope); status == lock.Contended {
+			replica.writeLeases.RecallLease(granted, now)
+		} else {
+			state.useTimes[granted.LockScope] = now
 		}
 	}
 	for _, scope := range slices.Sorted(maps.Keys(unused)) {

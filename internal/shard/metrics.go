@@ -16,6 +16,7 @@ type Metrics struct {
 	recallTimeouts   prometheus.Counter
 	takeovers        prometheus.Counter
 	handoffs         prometheus.Counter
+	fileDelegations  prometheus.Counter
 
 	writeRecalls, rightAcquisitions    prometheus.Counter
 	retainedSubtrees, returnedSubtrees prometheus.Counter
@@ -39,6 +40,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		orderedReads:     newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
 		recallTimeouts:   newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
 		handoffs:         newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
+		fileDelegations:  newCounter("kivo_shard_file_delegations_total", "Single files whose locks were delegated to this region."),
 		takeovers:        newCounter("kivo_shard_takeovers_total", "Region leases that this node expired."),
 
 		writeRecalls:      newCounter("kivo_shard_write_recalls_total", "Write leases recalled from clients."),

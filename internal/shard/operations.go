@@ -45,6 +45,7 @@ func (replica *Replica) proposeOperation(current *call, now time.Time) {
 		onApplied:   func(entry *appliedEntry) { replica.completeOperation(current, entry) },
 	}
 	replica.offerIdleRight(entry, pending)
+	replica.requestFileDelegation(entry, now)
 	replica.proposeWithConfirmations(entry, pending, now)
 }
 

@@ -231,6 +231,7 @@ func (replica *Replica) updateWriteLeases(entry *appliedEntry) {
 	if command := entry.GetCommand(); command.GetFence() != nil || command.GetPurge() != nil || operation.GetLock().GetIsWithdrawal() || entry.GetExpire() != nil {
 		replica.endObsoleteLeases(entry.now)
 	}
+	replica.observeLockRequest(entry)
 	replica.processTransfers(entry)
 }
 

@@ -15,33 +15,41 @@ func (apply *application) applyLockOperation(session volume.SessionID, operation
 		return &metapb.LockResult{}
 	}
 	inode, context := volume.InodeID(operation.GetInode()), apply.newLockContext()
-	var scope volume.InodeID
+	var directory volume.InodeID
 	var isDelegable bool
-	if apply.Version >= volume.ClusterVersion2 && operation.GetKind() != metapb.LockKind_LOCK_KIND_MAPPING && len(operation.GetRequests()) > 0 {
-		scope, isDelegable = namespace.GetLockScope(apply.store, inode)
+	if apply.Version >= volume.ClusterVersion2 && lock.IsDelegable(operation) {
+		directory, isDelegable = namespace.GetLockScope(apply.store, inode)
 	}
-	status, _ := apply.Delegations.GetStatus(scope)
+	status, _ := apply.Delegations.GetStatus(apply.Delegations.SelectScope(inode, directory))
 	context.IsDelegated, context.IsEnrolled = isDelegable && status != lock.Undelegated, apply.Delegations.IsEnrolled(session)
 	result := lock.Apply(context, apply.store, session, operation)
 	if apply.entry.IsWriteRightIdle && apply.Regions.IsHeldBy(apply.origin, apply.entry.Incarnation) {
-		apply.takeIdleRight(inode, len(result.GetView().GetHeld()) > 0)
+		// The next local lock of a delegated file needs the right.
+		fileStatus, region := apply.Delegations.GetStatus(inode)
+		apply.takeIdleRight(inode, len(result.GetView().GetHeld()) > 0 || fileStatus == lock.Delegated && region == apply.origin)
 	}
 	if isDelegable && result.Error == "" {
-		apply.updateDelegation(session, operation, scope)
+		apply.updateDelegation(session, operation, directory)
 	}
 	result.IsEnrolled = apply.Delegations.IsEnrolled(session)
 	result.EnrollmentIndex = apply.Delegations.GetEnrollmentIndex(session, apply.origin)
 	return result
 }
 
-// updateDelegation follows a request for a lock in scope. Its owner gets the delegation, and any other region ends it.
-func (apply *application) updateDelegation(session volume.SessionID, operation *metapb.LockOperation, scope volume.InodeID) {
-	chain, _ := apply.GetChain(apply.store, volume.InodeID(operation.Inode))
+// updateDelegation follows a request for a lock on a file of directory. The owner gets the delegation of the directory,
+// a region that asks for it that of the file, and any other region ends them.
+func (apply *application) updateDelegation(session volume.SessionID, operation *metapb.LockOperation, directory volume.InodeID) {
+	file := volume.InodeID(operation.Inode)
+	chain, _ := apply.GetChain(apply.store, file)
 	isOwner := apply.GetOwner(chain) == apply.origin
 	mayEnroll, generation := operation.MayEnroll && apply.Regions.IsHeldBy(apply.origin, apply.entry.Incarnation), apply.Regions.Get(apply.origin).Generation
-	if mayEnroll && isOwner {
-		apply.Delegations.Delegate(apply.store, scope, apply.origin, generation, apply.index, apply.getTime())
+	if mayEnroll && isOwner && apply.Delegations.SelectScope(file, directory) == directory {
+		apply.Delegations.Delegate(apply.store, directory, apply.origin, generation, apply.index, apply.getTime())
 	}
+	if mayEnroll && apply.entry.RequestsFileDelegation && apply.Version.HasFileDelegations() {
+		apply.Delegations.DelegateFile(apply.store, file, directory, apply.origin, generation, apply.index)
+	}
+	scope := apply.Delegations.SelectScope(file, directory)
 	switch status, region := apply.Delegations.GetStatus(scope); {
 	case status == lock.Delegated && region == apply.origin && mayEnroll:
 		apply.Delegations.Enroll(apply.store, session, apply.origin, generation, apply.index)

@@ -32,6 +32,7 @@ func (apply *application) applyExpire(expire *metapb.Expire) (isAccepted bool) {
 	for _, key := range apply.Leases.ListRetainedKeys(region) {
 		apply.Leases.Revoke(apply.store, key, volume.RegionSet(0).With(region))
 	}
+	apply.Delegations.PruneFiles(apply.store)
 	return true
 }
 

@@ -3,7 +3,6 @@ package lock
 import (
 	"encoding/binary"
 	"iter"
-	"maps"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -14,13 +13,13 @@ import (
 const (
 	// MaxDelegationCount bounds the delegated and the recently contended directories of one shard.
 	MaxDelegationCount = 4096
-	// coolDownTime is how long a directory is not delegated after a region other than the owner has locked in it.
-	coolDownTime = time.Minute
+	// CoolDownTime is how long a scope is not delegated after another region has locked in it.
+	CoolDownTime = time.Minute
 	// coolDownRenewalInterval is the least time between two stores of one cool-down.
 	coolDownRenewalInterval = 5 * time.Second
 )
 
-// DelegationStatus says who may take the first lock on a file of a directory.
+// DelegationStatus says who may take the first lock on a file of a scope, which is a directory or that file.
 type DelegationStatus uint8
 
 const (
@@ -36,7 +35,7 @@ const (
 
 // Delegations is the replicated record of where locks may be held that the log does not know.
 //
-// Only a file whose lock table is empty can have such a lock. In a directory that is not Undelegated,
+// Only a file whose lock table is empty can have such a lock. In a scope that is not Undelegated,
 // the log therefore refuses every request on an empty table, except the claim of an enrolled session.
 type Delegations struct {
 	// isActive reports whether a generation has not expired.
@@ -44,6 +43,9 @@ type Delegations struct {
 	byScope     map[volume.InodeID]*metapb.LockDelegation
 	enrollments map[volume.SessionID]*metapb.LockEnrollment
 	counts      map[regionGeneration]int
+	// contended is the part of byScope that awaits a yield. fileCount counts its records of single files.
+	contended map[volume.InodeID]*metapb.LockDelegation
+	fileCount int
 }
 
 type regionGeneration struct {
@@ -56,11 +58,12 @@ func LoadDelegations(store kv.Reader, isActive func(region volume.Region, genera
 	loaded := &Delegations{
 		isActive: isActive, byScope: map[volume.InodeID]*metapb.LockDelegation{},
 		enrollments: map[volume.SessionID]*metapb.LockEnrollment{}, counts: map[regionGeneration]int{},
+		contended: map[volume.InodeID]*metapb.LockDelegation{},
 	}
 	store.Scan([]byte{delegationPrefix}, []byte{delegationPrefix + 1}, func(key, value []byte) bool {
 		delegation := &metapb.LockDelegation{}
 		kv.Decode(key, value, delegation)
-		loaded.byScope[volume.InodeID(binary.BigEndian.Uint64(key[1:]))] = delegation
+		loaded.insert(volume.InodeID(binary.BigEndian.Uint64(key[1:])), delegation)
 		return true
 	})
 	store.Scan([]byte{enrollmentPrefix}, []byte{enrollmentPrefix + 1}, func(key, value []byte) bool {
@@ -92,10 +95,24 @@ func (delegations *Delegations) GetStatus(scope volume.InodeID) (DelegationStatu
 	}
 }
 
-// All iterates over the directories that have a record, with the index of its first entry.
+// All iterates over the scopes that have a record, with the index of its first entry.
 func (delegations *Delegations) All() iter.Seq2[volume.InodeID, uint64] {
+	return iterateIndexes(delegations.byScope)
+}
+
+// GetIndex returns the index of the entry that began the record of scope, or 0.
+func (delegations *Delegations) GetIndex(scope volume.InodeID) uint64 {
+	return delegations.byScope[scope].GetIndex()
+}
+
+// AllContended is All for a subset that includes every Contended scope.
+func (delegations *Delegations) AllContended() iter.Seq2[volume.InodeID, uint64] {
+	return iterateIndexes(delegations.contended)
+}
+
+func iterateIndexes(records map[volume.InodeID]*metapb.LockDelegation) iter.Seq2[volume.InodeID, uint64] {
 	return func(yield func(volume.InodeID, uint64) bool) {
-		for scope, delegation := range delegations.byScope {
+		for scope, delegation := range records {
 			if !yield(scope, delegation.Index) {
 				return
 			}
@@ -103,21 +120,19 @@ func (delegations *Delegations) All() iter.Seq2[volume.InodeID, uint64] {
 	}
 }
 
-// Delegate gives scope to an active generation, unless it is delegated or cooling down, or the table is full.
+// Delegate gives the directory scope to an active generation, unless it is delegated or cooling down, or the table is full.
 func (delegations *Delegations) Delegate(store kv.Writer, scope volume.InodeID, region volume.Region, generation, index uint64, now time.Time) {
 	if !delegations.isUnused(scope, now) {
 		return
 	}
-	if len(delegations.byScope) >= MaxDelegationCount {
-		maps.DeleteFunc(delegations.byScope, func(other volume.InodeID, _ *metapb.LockDelegation) bool {
-			isUnused := delegations.isUnused(other, now)
-			if isUnused {
-				store.Delete(encodeNumberKey(delegationPrefix, uint64(other)))
+	if len(delegations.byScope)-delegations.fileCount >= MaxDelegationCount {
+		for other, delegation := range delegations.byScope {
+			if !delegation.IsFile && delegations.isUnused(other, now) {
+				delegations.remove(store, other)
 			}
-			return isUnused
-		})
+		}
 	}
-	if len(delegations.byScope) < MaxDelegationCount {
+	if len(delegations.byScope)-delegations.fileCount < MaxDelegationCount {
 		delegations.save(store, scope, &metapb.LockDelegation{Region: uint32(region), Generation: generation, Index: index})
 	}
 }
@@ -125,7 +140,7 @@ func (delegations *Delegations) Delegate(store kv.Writer, scope volume.InodeID, 
 func (delegations *Delegations) isUnused(scope volume.InodeID, now time.Time) bool {
 	status, _ := delegations.GetStatus(scope)
 	delegation := delegations.byScope[scope]
-	return status == Undelegated && (!delegation.GetIsYielded() || getContentionAge(delegation, now) >= coolDownTime)
+	return status == Undelegated && (!delegation.GetIsYielded() || getContentionAge(delegation, now) >= CoolDownTime)
 }
 
 // getContentionAge also counts a time in the future, which a stepped wall clock leaves behind.
@@ -145,17 +160,40 @@ func (delegations *Delegations) RecordContention(store kv.Writer, scope volume.I
 func (delegations *Delegations) Yield(store kv.Writer, scope volume.InodeID, index uint64) {
 	switch delegation := delegations.byScope[scope]; {
 	case delegation == nil || delegation.Index != index:
-	case delegation.IsContended:
+	case delegation.IsContended && !delegation.IsFile:
 		delegation.IsYielded = true
 		delegations.save(store, scope, delegation)
 	default:
-		delete(delegations.byScope, scope)
-		store.Delete(encodeNumberKey(delegationPrefix, uint64(scope)))
+		delegations.remove(store, scope)
 	}
 }
 
+// insert replaces the record of scope in memory.
+func (delegations *Delegations) insert(scope volume.InodeID, delegation *metapb.LockDelegation) {
+	delegations.erase(scope)
+	if delegations.byScope[scope] = delegation; delegation.IsFile {
+		delegations.fileCount++
+	}
+	if delegation.IsContended && !delegation.IsYielded {
+		delegations.contended[scope] = delegation
+	}
+}
+
+func (delegations *Delegations) erase(scope volume.InodeID) {
+	if delegations.byScope[scope].GetIsFile() {
+		delegations.fileCount--
+	}
+	delete(delegations.byScope, scope)
+	delete(delegations.contended, scope)
+}
+
+func (delegations *Delegations) remove(store kv.Writer, scope volume.InodeID) {
+	delegations.erase(scope)
+	store.Delete(encodeNumberKey(delegationPrefix, uint64(scope)))
+}
+
 func (delegations *Delegations) save(store kv.Writer, scope volume.InodeID, delegation *metapb.LockDelegation) {
-	delegations.byScope[scope] = delegation
+	delegations.insert(scope, delegation)
 	kv.SetMessage(store, encodeNumberKey(delegationPrefix, uint64(scope)), delegation)
 }
 
@@ -194,5 +232,8 @@ func (delegations *Delegations) Withdraw(store kv.Writer, session volume.Session
 	key := regionGeneration{enrollment.Region, enrollment.Generation}
 	if delegations.counts[key]--; delegations.counts[key] == 0 {
 		delete(delegations.counts, key)
+		if !delegations.isActive(volume.Region(key.region), key.generation) {
+			delegations.PruneFiles(store)
+		}
 	}
 }

@@ -174,33 +174,42 @@ func newLockWorkload(ctx context.Context, run *scenario, creator *client.Client,
 	kind := pickRandom(run.random, client.LockKindFlock, client.LockKindRecord)
 	created := &workload{name: prefix + "lock", read: log.read, checkHistory: checkLog, isBuffered: true}
 	created.change = func(ctx context.Context, caller *actor) error {
-		lockFile, err := caller.OpenFile(ctx, lockPath, os.O_RDWR, 0)
-		if err != nil {
-			return err
-		}
-		defer lockFile.Close()
-		setLock := func(mode client.LockMode) error {
-			return lockFile.Handle().SetLock(ctx, client.Lock{Kind: kind, Owner: 1, Mode: mode, End: client.LockToEnd}, true)
-		}
-		if err := setLock(client.LockModeExclusive); err != nil {
-			return err
-		}
-		run.trace("%s: %s has the lock", created.name, caller.name)
-		run.outcome.Counts["lock"]++
-		records, err := log.readRecords(ctx, caller)
-		if err != nil {
-			return err
-		}
-		// An unlock must hand over what is still buffered in other files. Otherwise the close of lockFile unlocks.
-		return log.appendRecord(ctx, caller, len(records)+1, func() error {
-			if run.onLockedAppend != nil {
-				run.onLockedAppend(run.network.hosts[virtual.GetProcess().Name])
-			}
-			if rand.IntN(2) == 0 {
-				return nil
-			}
-			return setLock(client.LockModeUnlock)
-		})
+		return log.appendUnderLock(ctx, caller, lockPath, kind)
 	}
 	return created, cmp.Or(creator.WriteFile(ctx, log.path, nil, 0o644), creator.WriteFile(ctx, lockPath, nil, 0o644))
+}
+
+// appendUnderLock reads the log and appends one record, under an exclusive lock on the file at lockPath.
+func (log logFile) appendUnderLock(ctx context.Context, caller *actor, lockPath string, kind client.LockKind) error {
+	run, flags := caller.run, os.O_RDWR
+	if log.isCreatedByOpen {
+		flags |= os.O_CREATE
+	}
+	lockFile, err := caller.OpenFile(ctx, lockPath, flags, 0o644)
+	if err != nil {
+		return err
+	}
+	defer lockFile.Close()
+	setLock := func(mode client.LockMode) error {
+		return lockFile.Handle().SetLock(ctx, client.Lock{Kind: kind, Owner: 1, Mode: mode, End: client.LockToEnd}, true)
+	}
+	if err := setLock(client.LockModeExclusive); err != nil {
+		return err
+	}
+	run.trace("%s: %s has the lock", caller.workload.name, caller.name)
+	run.outcome.Counts["lock"]++
+	records, err := log.readRecords(ctx, caller)
+	if err != nil {
+		return err
+	}
+	// An unlock must hand over what is still buffered in other files. Otherwise the close of lockFile unlocks.
+	return log.appendRecord(ctx, caller, len(records)+1, func() error {
+		if run.onLockedAppend != nil {
+			run.onLockedAppend(run.network.hosts[virtual.GetProcess().Name])
+		}
+		if rand.IntN(2) == 0 {
+			return nil
+		}
+		return setLock(client.LockModeUnlock)
+	})
 }
