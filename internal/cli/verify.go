@@ -39,8 +39,9 @@ type verifyOptions struct {
 	maxExtension, clockUncertainty          time.Duration
 	seed                                    uint64
 	isJSON                                  bool
-	// retentions is set once a run on a dev cluster has been recorded.
-	retentions *check.RetentionCounts
+	// counts is set once a run on a dev cluster has been recorded.
+	counts                 *verify.ProtocolCounts
+	minAcceptedCreateCount int
 }
 
 func newVerifyCommand(*globalOptions) *cobra.Command {
@@ -69,6 +70,7 @@ On separate machines, run "verify record" and then "verify audit" on each, and "
 	flags.StringSliceVar(&options.faults, "faults", nil, "`kinds` of fault, or none (default: all)")
 	flags.DurationVar(&options.maxFaultDuration, "max-fault-duration", 36*time.Second, "longest time for which one fault is held")
 	flags.DurationVar(&options.maxExtension, "max-extension", 0, "run up to this much longer, until every kind of fault was injected and every check has evidence")
+	flags.IntVar(&options.minAcceptedCreateCount, "min-accepted-creates", 0, "inconclusive unless this many creates returned before their commit")
 	flags.IntVar(&options.minReturnCount, "min-lease-returns", 0, "inconclusive unless this many retained leases were returned; see kivo dev up --lease-retention churn")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	command.AddCommand(options.newRecordCommand(), options.newAuditCommand(), options.newCheckCommand(), options.newCompareCommand(), &cobra.Command{
@@ -213,8 +215,8 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 	} else if len(options.faults) > 0 && !isFaultless {
 		return usageError{errors.New("--faults needs a dev cluster, so it cannot be combined with --mount")}
 	}
-	if layout == nil && options.minReturnCount > 0 {
-		return usageError{errors.New("--min-lease-returns needs a dev cluster, so it cannot be combined with --mount")}
+	if layout == nil && (options.minReturnCount > 0 || options.minAcceptedCreateCount > 0) {
+		return usageError{errors.New("--min-lease-returns and --min-accepted-creates need a dev cluster, so they cannot be combined with --mount")}
 	}
 	recorder, err := options.newRecorder(layout)
 	if err != nil {
@@ -231,7 +233,7 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 	if layout == nil {
 		err = record()
 	} else {
-		options.retentions = verify.CountRetentions(ctx, slices.Collect(maps.Values(getMetricsURLs(layout))), func() {
+		options.counts = verify.CountProtocolEvents(ctx, slices.Collect(maps.Values(getMetricsURLs(layout))), func() {
 			err = recorder.RecordSessions(ctx, layout, record)
 		})
 	}
@@ -281,7 +283,10 @@ func (options *verifyOptions) checkHistory(command *cobra.Command, directories [
 	if err != nil {
 		return errors.Join(recordingError, err)
 	}
-	report.SetRetentions(options.retentions, options.minReturnCount)
+	if options.counts != nil {
+		report.SetRetentions(&options.counts.Retentions, options.minReturnCount)
+		report.SetAcceptedCreateCount(options.counts.AcceptedCreateCount, options.minAcceptedCreateCount)
+	}
 	if recordingError != nil {
 		report.AddInconclusiveReason(recordingError.Error())
 	}

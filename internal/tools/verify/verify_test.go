@@ -87,7 +87,7 @@ func TestSeparateDirectoriesFail(t *testing.T) {
 	t.Parallel()
 	// These checks find violations during the recording. The other three may need the audit.
 	onlineChecks := []string{
-		"overwrite", "ranges", "replace", "attributes", "permissions", "names", "spool", "exclusive-create",
+		"overwrite", "ranges", "replace", "attributes", "permissions", "names", "spool", "exclusive-create", "plain-create",
 		"lock-exclusion", "locked-updates", "ordering", "publish", "fencing", "directory-times",
 	}
 	report := recordUntil(t, [3]string{t.TempDir(), t.TempDir(), t.TempDir()}, workload.ListWorkloads(), func(report *check.Report) bool {

@@ -30,13 +30,15 @@ type operation struct {
 	actor      string
 	kind       operationKind
 	start, end time.Duration
+	// directory numbers the directory of a workload that has several, each with a history of its own.
+	directory int
 	// name and targetName are indexes of names.
 	name, targetName int
 	// value is unique among the values written. 0 is the initial value, which for a name means absent.
 	value uint32
 	// isRefused is set if the operation failed with ENOENT or EEXIST.
 	isRefused bool
-	// bufferStart and bufferEnd enclose the call that buffered a write.
+	// bufferStart and bufferEnd enclose the call that buffered a write. For a create, bufferEnd is when its open returned.
 	bufferStart, bufferEnd time.Duration
 	// records is the result of reading a log.
 	records []record

@@ -56,6 +56,7 @@ var definitions = []definition{
 	{name: "directory-removals", promises: []int{1, 6}, workload: history.Removals, runAll: checkRemovals},
 	{name: "directory-times", promises: []int{2}, workload: history.DirectoryTimes, runKey: checkDirectoryTimes},
 	{name: "exclusive-create", promises: []int{7}, workload: history.Exclusive, runKey: checkName},
+	{name: "plain-create", promises: []int{7}, workload: history.Creates, runKey: checkName},
 	{name: "append", promises: []int{2, 7}, workload: history.Append, runKey: checkAppends},
 	{name: "lock-exclusion", promises: []int{3}, workload: history.Lock, runAll: checkLockExclusion},
 	{name: "locked-updates", promises: []int{2, 3, 8}, workload: history.Lock, runKey: checkLockedUpdates},

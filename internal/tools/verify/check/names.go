@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -41,6 +42,8 @@ func predictName(current history.FileType, o *operation) (string, history.FileTy
 	switch {
 	case o.Kind == history.Create && current == absent:
 		return "", o.Type
+	case o.Kind == history.Create && current == history.Regular && strings.HasPrefix(o.Method, history.MethodPlainPrefix):
+		return "", current
 	case o.Kind == history.Create:
 		return "EEXIST", current
 	case current == absent:

@@ -14,3 +14,11 @@ func TestTooFewReturnedLeasesAreInconclusive(t *testing.T) {
 		require.Contains(t, report.String(), "20 retained")
 	}
 }
+
+func TestTooFewAcceptedCreatesAreInconclusive(t *testing.T) {
+	for count, expected := range map[int]Verdict{9: Inconclusive, 10: Passed} {
+		report := &Report{Verdict: Passed}
+		report.SetAcceptedCreateCount(count, 10)
+		require.Equal(t, expected, report.Verdict)
+	}
+}

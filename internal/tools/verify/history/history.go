@@ -39,6 +39,7 @@ const (
 	Relocated      Workload = "relocated"
 	Attributes     Workload = "attributes"
 	Exclusive      Workload = "exclusive"
+	Creates        Workload = "creates"
 	Names          Workload = "names"
 	Lock           Workload = "lock"
 	Append         Workload = "append"
@@ -63,6 +64,8 @@ const (
 	MethodRemove = "remove"
 	// MethodCloseSaved marks a Browse that closes a descriptor whose writes an fsync has saved.
 	MethodCloseSaved = "close"
+	// MethodPlainPrefix starts the method of a Create without O_EXCL, which opens an existing file. The rest names the call that ends it.
+	MethodPlainPrefix = "open+"
 	// MethodFsync marks a Write that ends with fsync.
 	MethodFsync = "fsync"
 	// MethodUnlock marks a locked Write that nothing but the unlock saves before the next holder reads.

@@ -47,11 +47,14 @@ func saveInDirectory(c *client) {
 	})
 }
 
+func (c *client) findNamesWithSuffix(directory, suffix string) []string {
+	return slices.DeleteFunc(c.findNames(directory), func(name string) bool { return !strings.HasSuffix(name, suffix) })
+}
+
 func removeDirectory(c *client) {
 	slot := c.waitForNextSlot(removalPeriod)
 	c.sleepUpTo(removalPeriod / 2)
-	suffix := "-" + formatSlot(slot)
-	names := slices.DeleteFunc(c.findNames("targets"), func(name string) bool { return !strings.HasSuffix(name, suffix) })
+	names := c.findNamesWithSuffix("targets", "-"+formatSlot(slot))
 	if len(names) == 0 {
 		return
 	}

@@ -53,6 +53,7 @@ var definitions = map[history.Workload]definition{
 	history.Relocated:      relocatedDefinition,
 	history.Attributes:     attributesDefinition,
 	history.Exclusive:      exclusiveDefinition,
+	history.Creates:        createsDefinition,
 	history.Names:          namesDefinition,
 	history.Lock:           lockDefinition,
 	history.Append:         appendDefinition,
