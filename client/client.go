@@ -242,7 +242,6 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		HostName:      hostName,
 		MountName:     options.Name,
 		Listener:      addCandidateInspector(listener{inodes}, options.Observer),
-		OnNameLease:   inodes.writeLeases.HandleOffer,
 		OnWriteRecall: inodes.writeLeases.HandleRecall,
 		Previous:      previousSession,
 		Position:      position,

@@ -12,16 +12,31 @@ import (
 	"github.com/kivane/kivo/internal/posix"
 )
 
-// Create creates and opens a regular file, which is durable on return. It fails with EEXIST if the
-// name exists, whether or not flags has O_EXCL; the caller then looks it up again.
+// Create creates and opens a regular file, which is durable on return if flags has O_EXCL, O_SYNC or O_DSYNC, or is read-only.
+// Any other create may be buffered like a write. It fails with EEXIST if the name exists, whether or not flags has O_EXCL;
+// the caller then looks it up again.
 func (inodes *InodeClient) Create(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
 	handle, entry, err := inodes.createFile(ctx, directory, name, flags, initial)
 	return handle, entry, convertError(err)
 }
 
+// IsCreateBuffered reports whether the create that returned the handle was not durable then. It never waits.
+func (handle *Handle) IsCreateBuffered() bool { return handle.descriptor.IsAccepted() }
+
+// HoldCreateLease is [InodeClient.HoldWriteLease] while the file's create is buffered. Otherwise it returns nil. It never waits.
+func (handle *Handle) HoldCreateLease() *LeaseHold {
+	if pin := handle.descriptor.HoldFirstLease(); pin != nil {
+		return &LeaseHold{pin}
+	}
+	return nil
+}
+
 func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
 	key, err := newNameKey(directory, name)
 	if err != nil {
+		return nil, Entry{}, err
+	}
+	if err := inodes.writes.WaitForCreates(ctx, key); err != nil {
 		return nil, Entry{}, err
 	}
 	if view, _ := inodes.cache.GetName(key); view.IsLeased() && view.Inode != 0 {

@@ -143,8 +143,11 @@ func (inodes *InodeClient) Rename(ctx context.Context, oldDirectory Inode, oldNa
 	})
 }
 
-// SyncDirectory does nothing, because every change of an entry is durable when its call returns.
-func (inodes *InodeClient) SyncDirectory(context.Context, Inode) error { return nil }
+// SyncDirectory makes this client's buffered creates in directory durable, and fails once for those that were lost.
+// Every other change of an entry is durable when its call returns.
+func (inodes *InodeClient) SyncDirectory(ctx context.Context, directory Inode) error {
+	return convertError(inodes.writes.SyncDirectory(ctx, volume.InodeID(directory)))
+}
 
 // prepareName validates a name that is about to change.
 func (inodes *InodeClient) prepareName(directory Inode, name string) (txn.Name, error) {

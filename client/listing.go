@@ -121,6 +121,12 @@ func (listing *Listing) startScan(afterName string) {
 // loadNextPage prefers a cached listing. A lease proves that one current, so it may follow any page.
 func (listing *Listing) loadNextPage(ctx context.Context, withAttributes bool) error {
 	scan := listing.scan
+	// A create that follows the first page is concurrent with the scan.
+	if scan.lastName == scan.afterName {
+		if err := listing.inodes.writes.WaitForCreates(ctx, volume.ListingKey(listing.directory)); err != nil {
+			return err
+		}
+	}
 	if len(scan.remainder) > 0 {
 		scan.remainder = scan.setFirstPageOf(scan.remainder)
 		return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/posix/lockrange"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // LockKind selects one of a file's two independent sets of locks.
@@ -110,6 +111,10 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 
 func (handle *Handle) acquireLock(ctx context.Context, lock Lock, bytes lockrange.Range, isBlocking bool) error {
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
+	// The lock of a file whose create may still fail would not exclude the users of its name.
+	if err := handle.inodes.writes.WaitForCreates(ctx, volume.InodeKey(target.Inode)); err != nil {
+		return err
+	}
 	if err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking); err != nil {
 		return err
 	}
@@ -159,6 +164,9 @@ func (handle *Handle) GetLock(ctx context.Context, lock Lock) (Lock, error) {
 	bytes, err := lock.getRange()
 	if err != nil || lock.Mode == LockModeUnlock {
 		return Lock{Kind: lock.Kind}, err
+	}
+	if err := handle.inodes.writes.WaitForCreates(ctx, volume.InodeKey(handle.descriptor.ID())); err != nil {
+		return Lock{Kind: lock.Kind}, convertError(err)
 	}
 	conflict, _, err := handle.getLockManager().FindConflict(ctx, handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
 	found := Lock{Kind: lock.Kind, Mode: LockMode(conflict.Range.Mode), Start: conflict.Range.Start, End: conflict.Range.End, PID: conflict.PID}

@@ -53,7 +53,7 @@ func (inodes *InodeClient) LookupCached(directory Inode, name string) (Entry, bo
 		return Entry{}, false
 	}
 	inodeView, _ := inodes.cache.GetInode(nameView.Inode)
-	if !inodeView.IsLeased() {
+	if !inodeView.IsLeased() || inodes.writes.HasAcceptedCreate(volume.ListingKey(nameView.Inode)) {
 		return Entry{}, false
 	}
 	return Entry{Attributes: decodeLeasedAttributes(inodeView.Attributes, inodeView), NameValidUntil: getNameExpiry(nameView)}, true
@@ -74,6 +74,9 @@ func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, nam
 	key, err := newNameKey(directory, name)
 	if err != nil {
 		return Entry{}, err
+	}
+	if err := inodes.writes.WaitForCreates(ctx, key); err != nil {
+		return Entry{}, convertError(err)
 	}
 	for attempt := range maxAttemptCount {
 		start := inodes.cache.NextTick()
@@ -138,7 +141,7 @@ func (inodes *InodeClient) GetPermissions(ctx context.Context, inode Inode) (Att
 // LacksTimes reports whether inode is known to be a directory whose times and link count no lease covers. It never waits.
 func (inodes *InodeClient) LacksTimes(inode Inode) bool {
 	view, _ := inodes.cache.GetInode(volume.InodeID(inode))
-	return view.LacksTimes()
+	return view.LacksTimes() || inodes.writes.HasAcceptedCreate(volume.ListingKey(volume.InodeID(inode)))
 }
 
 // ReadLink returns the target of a symbolic link.
@@ -180,6 +183,9 @@ func (inodes *InodeClient) newRecentQuery(inode volume.InodeID) metareader.Query
 
 // getBase returns the committed state that overlay applies to.
 func (inodes *InodeClient) getBase(ctx context.Context, overlay *writeback.Overlay, query metareader.Query) (metacache.InodeView, error) {
+	if overlay.AcceptedAttributes != nil {
+		return metacache.InodeView{Inode: metacache.NewInode(&metapb.InodeState{Attributes: overlay.AcceptedAttributes})}, nil
+	}
 	query.MinimumIndex = overlay.MinimumIndex
 	return inodes.metadata.GetInode(ctx, query)
 }
@@ -217,9 +223,19 @@ func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Q
 	if err := inodes.transactions.WaitForResolutions(ctx, query.Inode); err != nil {
 		return Attributes{}, err
 	}
+	listing := volume.ListingKey(query.Inode)
+	if query.NeedsTimes {
+		if err := inodes.writes.WaitForCreates(ctx, listing); err != nil {
+			return Attributes{}, err
+		}
+	}
+	hasOutdatedTimes := inodes.writes.HasAcceptedCreate(listing)
 	overlay, base, err := inodes.getOverlaidBase(ctx, query, func() *writebuffer.Read { return nil })
 	if err != nil {
 		return Attributes{}, err
+	}
+	if hasOutdatedTimes {
+		base.TimesValidUntil = time.Time{}
 	}
 	attributes := decodeLeasedAttributes(overlay.Apply(base.Attributes), base)
 	attributes.HasBufferedData = overlay.HasData()

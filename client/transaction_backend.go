@@ -19,7 +19,7 @@ func (backend transactionBackend) SessionID() volume.SessionID {
 
 func (backend transactionBackend) PeekEntry(name txn.Name) (*metapb.DirectoryEntry, bool) {
 	view, isCached := backend.inodes.cache.GetName(getKey(name))
-	return encodeEntry(name, view), isCached
+	return encodeEntry(name, view), isCached && !backend.inodes.writes.HasAcceptedCreate(getKey(name))
 }
 
 func (backend transactionBackend) PeekAttributes(inode volume.InodeID) *metapb.Attributes {
@@ -30,6 +30,9 @@ func (backend transactionBackend) PeekAttributes(inode volume.InodeID) *metapb.A
 }
 
 func (backend transactionBackend) Lookup(ctx context.Context, name txn.Name) (*metapb.DirectoryEntry, error) {
+	if err := backend.inodes.writes.WaitForCreates(ctx, getKey(name)); err != nil {
+		return nil, err
+	}
 	view, err := backend.inodes.metadata.Lookup(ctx, getKey(name), backend.inodes.cache.NextTick())
 	return encodeEntry(name, view), err
 }

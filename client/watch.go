@@ -21,6 +21,9 @@ type WatchedContent struct {
 // WatchContent asks for a lease on inode, even if it keeps changing. It waits for no other client, so [CacheObserver.Invalidate]
 // can call it, and then misses no change.
 func (inodes *InodeClient) WatchContent(ctx context.Context, inode Inode) (WatchedContent, error) {
+	if err := inodes.writes.WaitForCreates(ctx, volume.InodeKey(volume.InodeID(inode))); err != nil {
+		return WatchedContent{}, convertError(err)
+	}
 	for {
 		wasTruncating := inodes.writes.HasTruncation(volume.InodeID(inode))
 		content, err := inodes.requestWatch(ctx, inode)

@@ -67,8 +67,8 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 		handle.Release()
 		return getStatus(err)
 	}
-	if !isCreated && flags&syscall.O_TRUNC != 0 {
-		_ = file.bufferChange(func() error { return nil }) // The open has buffered the truncation.
+	if !isCreated && flags&syscall.O_TRUNC != 0 || handle.IsCreateBuffered() {
+		_ = file.bufferChange(func() error { return nil }) // The open has buffered the truncation or the create.
 	}
 	file.hasClearedCapabilities.Store(isCreated)
 	out.Fh = file.number
@@ -78,7 +78,7 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 	} else if file.usesKernelSize() {
 		handler.refreshAfterOpen(file, attributes.Size)
 	}
-	if file.isReadable() {
+	if file.isReadable() && !handler.startCreatorWatch(handle, inode) {
 		handler.startWatch(inode)
 	}
 	if file.isWritable() && file.usesKernelSize() {

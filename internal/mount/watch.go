@@ -56,6 +56,20 @@ func (handler *handler) startWatch(inode client.Inode) {
 	}
 }
 
+// startCreatorWatch replaces startWatch while the create of the file is buffered, and reports whether it is.
+// The watch waits for that commit, so the write lease keeps other mounts from changing the file meanwhile.
+func (fileSystem *fileSystem) startCreatorWatch(handle *client.Handle, inode client.Inode) bool {
+	hold := handle.HoldCreateLease()
+	if hold == nil {
+		return false
+	}
+	go func() {
+		defer hold.Release()
+		fileSystem.watchFile(context.Background(), inode, time.Now().Add(maxWatchTime))
+	}()
+	return true
+}
+
 // watchFile returns when inode is watched or has no reader, or at deadline.
 func (fileSystem *fileSystem) watchFile(ctx context.Context, inode client.Inode, deadline time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)

@@ -120,6 +120,8 @@ type call struct {
 	heldSize   int
 	// heldResponseSize is the part of heldSize that hold has added.
 	heldResponseSize int
+	// hasFirstLease is set once the create of the call has a FirstLease.
+	hasFirstLease bool
 }
 
 // hold charges size bytes to the client until the call is answered.

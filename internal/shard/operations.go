@@ -70,6 +70,9 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 		reply.condition.AddCumulative(entry.Operation.Index)
 		reply.send()
 	case shardstate.Applied:
+		if len(entry.Created) > 0 {
+			replica.grantFirstLease(current, entry.now)
+		}
 		reply := replica.newResponseBuilder(current, entry.now)
 		reply.response.Result, reply.condition = entry.Operation, replica.release.getEntryCondition(entry)
 		if change := entry.GetOperation().GetNamespace(); change != nil && change.GetConfirmUpload() == nil && !change.GetWrite().IsWriterUpdate() {

@@ -38,6 +38,9 @@ type request struct {
 	// isInFlight is set while the route's current stream has a response outstanding.
 	isInFlight bool
 	wasSent    bool
+	// createListener is set for a create until it is resent. acceptanceIndex is that of its Acceptance, or 0.
+	createListener  CreateListener
+	acceptanceIndex uint64
 }
 
 // Send sends a read without blocking, and takes ownership of message. Unless
@@ -46,7 +49,7 @@ func (session *Session) Send(message *metapb.Request, callback func(Reply)) erro
 	if message.GetOperation() != nil {
 		return fmt.Errorf("%w: an operation is sent with Submit", ErrInvalidRequest)
 	}
-	return session.addRequest(message, callback)
+	return session.addRequest(&request{message: message, callback: callback})
 }
 
 // Submit sends operation after all earlier ones of shard, without blocking. It
@@ -54,11 +57,15 @@ func (session *Session) Send(message *metapb.Request, callback func(Reply)) erro
 // Predecessor may name an operation of shard whose callback has not returned.
 // callback runs as for Send.
 func (session *Session) Submit(shard volume.ShardID, operation *metapb.Operation, callback func(Reply)) (sequence uint64, err error) {
+	return session.submitRequest(shard, operation, &request{message: &metapb.Request{}, callback: callback})
+}
+
+func (session *Session) submitRequest(shard volume.ShardID, operation *metapb.Operation, submitted *request) (sequence uint64, err error) {
 	if size := operation.SizeVT(); size > volume.MaxOperationSize {
 		return 0, fmt.Errorf("%w: operation size %d exceeds %d bytes", ErrInvalidRequest, size, volume.MaxOperationSize)
 	}
-	message := &metapb.Request{Shard: uint32(shard), Kind: &metapb.Request_Operation{Operation: operation}}
-	if err := session.addRequest(message, callback); err != nil {
+	submitted.message.Shard, submitted.message.Kind = uint32(shard), &metapb.Request_Operation{Operation: operation}
+	if err := session.addRequest(submitted); err != nil {
 		return 0, err
 	}
 	return operation.GetSequence(), nil
@@ -122,7 +129,8 @@ func waitForReply(ctx context.Context, replies <-chan Reply) (*metapb.Response, 
 	}
 }
 
-func (session *Session) addRequest(message *metapb.Request, callback func(Reply)) error {
+func (session *Session) addRequest(request *request) error {
+	message := request.message
 	if int(message.GetShard()) >= len(session.routes) {
 		return fmt.Errorf("%w: shard %d is not below the shard count %d", ErrInvalidRequest, message.GetShard(), len(session.routes))
 	}
@@ -150,7 +158,7 @@ func (session *Session) addRequest(message *metapb.Request, callback func(Reply)
 	}
 	session.mu.lastRequestID++
 	message.Id = session.mu.lastRequestID
-	request := &request{message: message, callback: callback, route: route, startTick: session.mu.tick}
+	request.route, request.startTick = route, session.mu.tick
 	request.element = route.requests.PushBack(request)
 	session.mu.requests[message.Id] = request
 	session.router.metrics.requests.Inc()
@@ -168,6 +176,7 @@ func (session *Session) addRequest(message *metapb.Request, callback func(Reply)
 func (session *Session) transmitLocked(request *request) {
 	if request.wasSent {
 		session.router.metrics.resends.Inc()
+		request.prepareResend()
 	}
 	request.isInFlight, request.wasSent = true, true
 	request.route.stream.enqueueRequestLocked(session.attachPositionLocked(request))
@@ -204,9 +213,6 @@ func (session *Session) handleResponse(stream *stream, response *metapb.Response
 			Stream{stream}.Acknowledge(granted.GetId())
 		}
 		return
-	}
-	if lookup := request.message.GetLookup(); lookup != nil && granted != nil {
-		session.router.config.OnNameLease(session, volume.NameKey(volume.InodeID(lookup.GetDirectory()), string(lookup.GetName())), reply)
 	}
 	request.callback(reply)
 	if operation := request.message.GetOperation(); operation != nil {

@@ -68,9 +68,8 @@ type Config struct {
 	ClusterMap *clusterpb.ClusterMap
 	// Connect returns a connection to node without blocking. The caller owns the connection.
 	Connect func(node *clusterpb.Node) (grpc.ClientConnInterface, error)
-	// OnNameLease delivers the write lease in the reply to a lookup, and OnWriteRecall asks for the return of
+	// OnWriteRecall asks for the return of
 	// any write lease. Both run under the rules of Listener. They may be nil if the client asks for none.
-	OnNameLease   func(session *Session, name volume.Key, reply Reply)
 	OnWriteRecall func(origin Stream, id uint64)
 	// HostName and MountName identify the client to operators.
 	HostName, MountName string

@@ -288,6 +288,10 @@ func (stream *stream) deliverMessage(message *metapb.ServerMessage) {
 	switch kind := message.GetKind().(type) {
 	case *metapb.ServerMessage_Response:
 		stream.session.handleResponse(stream, kind.Response)
+	case *metapb.ServerMessage_FirstLease:
+		stream.session.handleFirstLease(stream, kind.FirstLease)
+	case *metapb.ServerMessage_Acceptance:
+		stream.session.handleAcceptance(stream, kind.Acceptance)
 	case *metapb.ServerMessage_Invalidation:
 		id := kind.Invalidation.GetId()
 		listener.OnInvalidation(kind.Invalidation, func() { Stream{stream}.Acknowledge(id) })

@@ -18,8 +18,9 @@ type commit struct {
 	commitqueue.Commit
 	session *router.Session
 	batch   writebuffer.Batch
-	create  *metapb.Create
-	lease   *writelease.Lease
+	create  *creation
+	// lease is nil only for a create that has no first lease.
+	lease *writelease.Lease
 	// isOverwriting is set if a change needs an exclusive lease.
 	isOverwriting bool
 	// startTime is the time of the first change.
@@ -137,6 +138,7 @@ func (file *File) finishLocked(finished *commit, err error) {
 	file.table.space.recordOutcome(err)
 	file.recordAppendsLocked(finished, err)
 	file.endUnsealedLocked(finished)
+	finished.create.finishLocked(err)
 	finished.cancelUploads()
 	finished.setLease(nil)
 	file.table.budget.release(finished.reservedSize)

@@ -2,19 +2,29 @@ package writeback
 
 import (
 	"context"
+	"errors"
 	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writebuffer"
-	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// Create commits create with createTime as the file's times, and returns a descriptor of the new file.
-// It fails with EEXIST if the name exists. So no change is ever buffered for a file that the cluster does not have.
+// Create submits create with createTime as the file's times, and returns a descriptor of the new file. It fails with EEXIST if the
+// name exists. It waits for the commit, unless a replica accepts the create. That is possible only where close will wait for it.
 func (table *Table) Create(ctx context.Context, create *metapb.Create, createTime time.Time, openFlags int) (*Descriptor, error) {
+	for attempt := 1; ; attempt++ {
+		// The shard may refuse a create whose acceptance was lost on the way. That has had no effect.
+		descriptor, err := table.attemptCreate(ctx, create, createTime, openFlags)
+		if !errors.Is(err, errLeaseExpired) || attempt == maxCommitAttemptCount {
+			return descriptor, err
+		}
+	}
+}
+
+func (table *Table) attemptCreate(ctx context.Context, create *metapb.Create, createTime time.Time, openFlags int) (*Descriptor, error) {
 	session, err := table.config.GetSession()
 	if err != nil {
 		return nil, err
@@ -23,29 +33,35 @@ func (table *Table) Create(ctx context.Context, create *metapb.Create, createTim
 	if err != nil {
 		return nil, err
 	}
-	return table.Open(inode, openFlags&syscall.O_ACCMODE != syscall.O_RDONLY, func(bool) error {
-		// The lease on the name passes to the new file, so that its first write needs no request.
-		lease, err := table.config.Leases.AcquireForCreate(ctx, inode, getNameKey(create))
-		if err != nil {
-			return err
-		}
-		defer lease.Release()
+	created, isWriter := &creation{Create: create}, openFlags&syscall.O_ACCMODE != syscall.O_RDONLY
+	if asksForAcceptance && isWriter && !create.GetIsExclusive() && openFlags&syscall.O_DSYNC == 0 {
+		created.accepted = make(chan struct{})
+	}
+	descriptor, err := table.Open(inode, isWriter, func(bool) error {
 		file := table.findFile(inode)
 		if err := table.reserve(ctx, file, table.commitOverhead); err != nil {
 			return err
 		}
-		return table.config.RunUninterrupted(ctx, file.submitCreate(session, lease, create, createTime).wait)
+		file.submitCreate(session, created, createTime)
+		return table.config.RunUninterrupted(ctx, created.waitForOpen)
 	})
+	if err == nil && created.isAccepted() {
+		descriptor.isAccepted = true
+		descriptor.changeCount.Add(1)
+	}
+	return descriptor, err
 }
 
-func (file *File) submitCreate(session *router.Session, lease *writelease.Lease, create *metapb.Create, createTime time.Time) *commit {
+func (file *File) submitCreate(session *router.Session, created *creation, createTime time.Time) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	first, timestamp := file.addCommitLocked(session), writebuffer.EncodeTime(createTime)
-	first.create, first.isAtomic = create, true
+	created.file, created.owner, first.create, first.isAtomic = file, first, created, true
 	first.batch.SetAttributes(&metapb.AttributeChange{AccessTime: timestamp, ModifyTime: timestamp, ChangeTime: timestamp})
-	first.setLease(lease)
 	file.awaitsFirstSave = true
 	file.chargeLocked(first, file.table.commitOverhead)
-	return file.startSyncLocked()
+	file.startSyncLocked()
 }
+
+// asksForAcceptance is off until replicas order conflicting operations behind an accepted create.
+const asksForAcceptance = false

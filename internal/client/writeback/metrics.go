@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	commits, repeats, losses, stalls, writtenBytes prometheus.Counter
+	commits, repeats, losses, stalls, writtenBytes, acceptedCreates prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -19,5 +19,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		losses:       newCounter("kivo_client_lost_writes_total", "Times that buffered changes of a file were discarded, which fails its fsync and close."),
 		stalls:       newCounter("kivo_client_write_stalls_total", "Writes that waited for space in the write buffer."),
 		writtenBytes: newCounter("kivo_client_written_bytes_total", "Bytes accepted by the write buffer."),
+
+		acceptedCreates: newCounter("kivo_client_accepted_creates_total", "Creates that returned before all regions had confirmed them."),
 	}
 }

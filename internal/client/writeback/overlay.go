@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kivane/kivo/internal/client/writebuffer"
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -19,6 +20,8 @@ type Overlay struct {
 	MinimumIndex uint64
 	// HasWriter is set if the file is open for writing.
 	HasWriter bool
+	// AcceptedAttributes replaces the committed state while the file's create is accepted and unfinished.
+	AcceptedAttributes *metapb.Attributes
 }
 
 // GetBaseOverlay returns an overlay that says which committed state of inode is current, and has no changes.
@@ -36,7 +39,11 @@ func (file *File) getBaseOverlay() Overlay {
 }
 
 func (file *File) getBaseOverlayLocked() Overlay {
-	return Overlay{MinimumIndex: file.committedIndex, HasWriter: file.writerCount > 0}
+	overlay := Overlay{MinimumIndex: file.committedIndex, HasWriter: file.writerCount > 0}
+	if accepted := file.getAcceptedCreateLocked(); accepted != nil {
+		overlay.AcceptedAttributes = accepted.create.attributes
+	}
+	return overlay
 }
 
 // HasChanges reports whether GetOverlay may add anything to the committed state of inode.

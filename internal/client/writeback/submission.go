@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/client/metacache"
@@ -18,10 +19,14 @@ var errLeaseExpired = errors.New("the write lease expired before the changes wer
 func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence uint64, err error) {
 	write := submitted.batch.Encode()
 	write.Inode, submitted.ExtentCount = uint64(file.id), len(write.Extents)+len(write.Appends)
-	write.Create = submitted.create
-	write.Fence = submitted.lease.NewFence(submitted.IsBuffered)
-	// Appends survive another client's appends even if their exclusive lease expires.
-	write.Fence.IsAppend = write.Fence.IsAppend || submitted.isAppendOnly()
+	if submitted.create != nil {
+		// A new file has no earlier lease. The fence only keeps the create from binding to an existing file.
+		write.Create, write.Fence = submitted.create.Create, &metapb.WriteFence{}
+	} else {
+		write.Fence = submitted.lease.NewFence(submitted.IsBuffered)
+		// Appends survive another client's appends even if their exclusive lease expires.
+		write.Fence.IsAppend = write.Fence.IsAppend || submitted.isAppendOnly()
+	}
 	for _, upload := range submitted.uploads {
 		write.UnconfirmedChunks = append(write.UnconfirmedChunks, upload.pack.Chunk)
 	}
@@ -29,10 +34,14 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 	operation.Predecessor = predecessor
 	stamp := file.table.config.Metadata.Cache().NewStamp()
 	file.table.metrics.commits.Inc()
-	return submitted.session.Submit(file.id.Shard(), operation, func(reply router.Reply) {
+	onReply := func(reply router.Reply) {
 		addWrittenExtents(write, reply.Response)
 		file.handleReply(submitted, operation, stamp, reply)
-	})
+	}
+	if created := submitted.create; created != nil {
+		return submitted.session.SubmitCreate(file.id.Shard(), operation, created.accepted != nil, created, onReply)
+	}
+	return submitted.session.Submit(file.id.Shard(), operation, onReply)
 }
 
 // addWrittenExtents completes the fact of a file whose whole content is that of write, so that reading it needs no request.
@@ -69,6 +78,9 @@ func newWriteOperation(write *metapb.Write) *metapb.Operation {
 // It succeeds without a result if the file was deleted, or if its number is invalid.
 func (table *Table) executeWrite(ctx context.Context, session *router.Session, write *metapb.Write) (*metapb.NamespaceResult, error) {
 	inode, metadata := volume.InodeID(write.Inode), table.config.Metadata
+	if err := table.WaitForCreates(ctx, volume.InodeKey(inode)); err != nil {
+		return nil, err
+	}
 	stamp := metadata.Cache().NewStamp()
 	response, err := session.Execute(ctx, inode.Shard(), newWriteOperation(write), func(reply router.Reply) {
 		if !write.IsWriterUpdate() {
@@ -104,6 +116,8 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	switch err := getReplyError(reply); {
 	case reply.Err != nil && answered.session.Err() != nil:
 		file.queue.Abort(reply.Err)
+	case err != nil && answered.create.getAcceptedAttributes() != nil:
+		file.queue.Answer(answered, fmt.Errorf("%w: %w", errCreateRefused, err))
 	case errors.Is(err, syscall.ECANCELED):
 		if answered.fencedCount++; answered.IsBuffered && answered.fencedCount < maxFencedAttemptCount {
 			answered.MarkFenced()

@@ -68,11 +68,12 @@ type Table struct {
 	budget         *budget
 	commitOverhead int64
 	// unsealedSize is the part of the budget that nothing but sealing will release.
-	unsealedSize atomic.Int64
-	space        spaceHistory
-	startTime    time.Time
-	goroutines   sync.WaitGroup
-	marks        *lostwrites.Marker
+	unsealedSize    atomic.Int64
+	space           spaceHistory
+	startTime       time.Time
+	goroutines      sync.WaitGroup
+	marks           *lostwrites.Marker
+	acceptedCreates acceptedCreateTable
 	// isStopped is set by StopChanges, and closed is closed by Close.
 	isStopped atomic.Bool
 	closed    chan struct{}
@@ -100,6 +101,7 @@ func NewTable(config Config) *Table {
 		fences:         make(map[*writelease.Lease]*pinFence),
 		closed:         make(chan struct{}),
 	}
+	table.acceptedCreates.byKey, table.acceptedCreates.failures = map[volume.Key][]*commit{}, map[volume.InodeID]error{}
 	table.marks = lostwrites.NewMarker(table.sendMark)
 	return table
 }

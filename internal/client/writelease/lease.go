@@ -14,7 +14,6 @@ import (
 type Lease struct {
 	manager *Manager
 	id      leaseID
-	// inode is 0 for an offer. It is set before the first use.
 	inode   volume.InodeID
 	mode    metapb.WriteMode
 	grant   *metapb.WriteLease

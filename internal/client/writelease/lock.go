@@ -15,7 +15,7 @@ func (manager *Manager) RequestForLock(inode volume.InodeID, kind metapb.LockKin
 		var granted *Lease
 		if reply.Response.GetWriteLease().GetId() != 0 {
 			manager.mu.Lock()
-			granted = manager.addLeaseLocked(session, reply)
+			granted = manager.addLeaseLocked(session, reply.Response.GetWriteLease(), reply.Stream, reply.Lease)
 			granted.inode, granted.mode, granted.useCount = inode, ModeExclusive, 1
 			manager.mu.Unlock()
 		}

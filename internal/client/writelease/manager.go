@@ -44,8 +44,6 @@ type Manager struct {
 	files map[volume.InodeID]*fileState
 	// granted holds the leases that have not been returned.
 	granted map[leaseID]*Lease
-	// offers holds the leases on names that no create has used yet.
-	offers map[volume.Key]*offer
 }
 
 type leaseID struct {
@@ -77,32 +75,15 @@ type request struct {
 
 // NewManager returns a manager without leases.
 func NewManager(config Config) *Manager {
-	return &Manager{config: config, files: map[volume.InodeID]*fileState{}, granted: map[leaseID]*Lease{}, offers: map[volume.Key]*offer{}}
+	return &Manager{config: config, files: map[volume.InodeID]*fileState{}, granted: map[leaseID]*Lease{}}
 }
 
 // Acquire returns a lease that covers mode on inode, with one use that the caller must release. By then other
 // sessions have committed the changes that conflict with it. The lease is kept for later calls until Return.
 func (manager *Manager) Acquire(ctx context.Context, inode volume.InodeID, mode metapb.WriteMode) (*Lease, error) {
-	return manager.acquire(ctx, inode, &metapb.AcquireWriteLease{Inode: uint64(inode), Mode: mode})
-}
-
-// AcquireForCreate is Acquire for the exclusive lease of a file that is about to be created under name.
-func (manager *Manager) AcquireForCreate(ctx context.Context, inode volume.InodeID, name volume.Key) (*Lease, error) {
-	lease := manager.takeOffer(name, inode)
-	if lease == nil {
-		var err error
-		if lease, err = manager.acquire(ctx, inode, &metapb.AcquireWriteLease{Inode: uint64(name.Inode), Name: []byte(name.Name)}); err != nil {
-			return nil, err
-		}
-	}
-	lease.isFirst = true
-	return lease, nil
-}
-
-func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, message *metapb.AcquireWriteLease) (*Lease, error) {
 	earlierRequestCount := manager.requestCount.Load()
 	for {
-		held, pending, err := manager.useOrRequest(inode, message)
+		held, pending, err := manager.useOrRequest(inode, mode)
 		if pending != nil {
 			held, err = manager.wait(ctx, inode, pending)
 		}
@@ -114,7 +95,7 @@ func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, messa
 		// A lease that was requested during this call is used even if it has expired, so that a failover cannot starve the caller.
 		// The call is concurrent with the changes of the next holder. A later call is not, and they could undo its change.
 		isRequested := pending != nil && pending.number > earlierRequestCount
-		if held.covers(message.Mode) && (isRequested || held.IsValid() || pending == nil && !held.IsExpired()) {
+		if held.covers(mode) && (isRequested || held.IsValid() || pending == nil && !held.IsExpired()) {
 			return held, nil
 		}
 		held.Release()
@@ -126,7 +107,7 @@ func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, messa
 	}
 }
 
-func (manager *Manager) useOrRequest(inode volume.InodeID, message *metapb.AcquireWriteLease) (*Lease, *request, error) {
+func (manager *Manager) useOrRequest(inode volume.InodeID, mode metapb.WriteMode) (*Lease, *request, error) {
 	session := manager.config.GetSession()
 	if err := session.Err(); err != nil {
 		return nil, nil, err
@@ -141,13 +122,14 @@ func (manager *Manager) useOrRequest(inode volume.InodeID, message *metapb.Acqui
 	case pinned != nil:
 		pinned.useCount++
 		return pinned, nil, nil
-	case file.current != nil && file.current.session == session && file.current.covers(message.Mode) && file.current.IsValid():
+	case file.current != nil && file.current.session == session && file.current.covers(mode) && file.current.IsValid():
 		file.current.useCount++
 		return file.current, nil, nil
 	case file.request == nil:
 		pending := &request{number: manager.requestCount.Add(1), done: make(chan struct{}), pinAdded: make(chan struct{})}
+		message := &metapb.AcquireWriteLease{Inode: uint64(inode), Mode: mode}
 		sent := &metapb.Request{Shard: uint32(inode.Shard()), Kind: &metapb.Request_AcquireWriteLease{AcquireWriteLease: message}}
-		if err := session.Send(sent, func(reply router.Reply) { manager.handleReply(session, inode, message.Mode, reply) }); err != nil {
+		if err := session.Send(sent, func(reply router.Reply) { manager.handleReply(session, inode, mode, reply) }); err != nil {
 			return nil, nil, err
 		}
 		file.request, manager.files[inode] = pending, file
@@ -216,7 +198,7 @@ func (manager *Manager) handleReply(session *router.Session, inode volume.InodeI
 	if pending.err = reply.Err; reply.Err != nil {
 		return
 	}
-	granted := manager.addLeaseLocked(session, reply)
+	granted := manager.addLeaseLocked(session, reply.Response.GetWriteLease(), reply.Stream, reply.Lease)
 	granted.inode, granted.mode, granted.useCount = inode, mode, pending.waiterCount
 	pending.lease = granted
 	manager.retireCurrentLocked(file)
@@ -226,10 +208,9 @@ func (manager *Manager) handleReply(session *router.Session, inode volume.InodeI
 	granted.returnIfUnusedLocked()
 }
 
-// addLeaseLocked returns the lease that reply grants.
-func (manager *Manager) addLeaseLocked(session *router.Session, reply router.Reply) *Lease {
-	grant := reply.Response.GetWriteLease()
-	granted := &Lease{manager: manager, grant: grant, session: session, term: reply.Lease, id: leaseID{reply.Stream, grant.GetId()}}
+// addLeaseLocked returns the lease of a grant that stream has carried.
+func (manager *Manager) addLeaseLocked(session *router.Session, grant *metapb.WriteLease, stream router.Stream, term *router.Lease) *Lease {
+	granted := &Lease{manager: manager, grant: grant, session: session, term: term, id: leaseID{stream, grant.GetId()}}
 	if grant.GetId() != 0 {
 		manager.granted[granted.id] = granted
 		granted.term.AddWriteLeases(1)

@@ -47,6 +47,8 @@ func withLock(start float64) option {
 	return func(o *operation) { o.LockID = history.Value(getTime(start)) }
 }
 
+func markPlain(o *operation) { o.Method = history.MethodPlainPrefix + "close" }
+
 func markFailed(o *operation)      { o.Outcome = history.Failed }
 func markPending(o *operation)     { o.Outcome, o.End = history.Pending, 0 }
 func markDamaged(o *operation)     { o.Result.Damage = "torn" }
@@ -222,6 +224,12 @@ func listPromiseCases() []promiseCase {
 		{"exclusive-create", "not durable", nil,
 			operations{newCreate(1, 3), auditEnd()},
 			operations{newCreate(1, 3, markFailed), auditEnd()}},
+		{"plain-create", "absent after close", nil,
+			operations{newCreate(1, 3, markPlain), newOperation(stat, 4, 5, missing)},
+			operations{newCreate(1, 3, markPlain), newOperation(stat, 2, 5, missing)}},
+		{"plain-create", "racing create fails", nil,
+			operations{newCreate(1, 3, markPlain), newCreate(2, 3, markPlain, exists)},
+			operations{newCreate(1, 3, markPlain), newCreate(2, 3, markPlain)}},
 		{"names", "listed after unlink", nil,
 			operations{newCreate(1, 2), newOperation(history.Remove, 3, 4), newOperation(list, 5, 6)},
 			operations{newCreate(1, 2), newOperation(history.Remove, 3, 4), newOperation(list, 5, 6, missing)}},

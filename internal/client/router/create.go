@@ -1,0 +1,65 @@
+package router
+
+import (
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// CreateListener receives the messages that precede the reply to a create. Its methods run as the callback of Send does.
+type CreateListener interface {
+	// HandleFirstLease delivers the lease of the new file, which ends with term. It runs at most once.
+	HandleFirstLease(granted *metapb.WriteLease, stream Stream, term *Lease)
+	// HandleAcceptance reports that the create can fail only after a fault. It runs at most once, after HandleFirstLease.
+	HandleAcceptance(attributes *metapb.Attributes)
+}
+
+// SubmitCreate is Submit for a create that asks for the lease of its file.
+func (session *Session) SubmitCreate(
+	shard volume.ShardID, operation *metapb.Operation, allowsAcceptance bool, listener CreateListener, callback func(Reply),
+) (sequence uint64, err error) {
+	message := &metapb.Request{NeedsFirstLease: true, AllowsAcceptance: allowsAcceptance}
+	return session.submitRequest(shard, operation, &request{message: message, callback: callback, createListener: listener})
+}
+
+// prepareResend adds the acceptance of a create to its operation. A resend asks for no acceptance, and no lease of a file that may exist.
+func (resent *request) prepareResend() {
+	if resent.createListener != nil {
+		resent.createListener, resent.message = nil, resent.message.CloneVT()
+		resent.message.NeedsFirstLease, resent.message.AllowsAcceptance = false, false
+		resent.message.GetOperation().AcceptanceIndex = resent.acceptanceIndex
+	}
+}
+
+// findCreateLocked returns the create with this ID, unless it has been resent or has left stream.
+func (session *Session) findCreateLocked(stream *stream, id uint64) *request {
+	if create := session.mu.requests[id]; create != nil && create.createListener != nil && create.route.stream == stream {
+		return create
+	}
+	return nil
+}
+
+func (session *Session) handleFirstLease(stream *stream, message *metapb.FirstLease) {
+	session.mu.Lock()
+	create := session.findCreateLocked(stream, message.GetId())
+	if create == nil {
+		session.mu.Unlock()
+		Stream{stream}.Acknowledge(message.GetWriteLease().GetId())
+		return
+	}
+	listener, term := create.createListener, session.resolveLeaseLocked(create.route, message.GetLeaseEpoch())
+	session.unlockAndNotify()
+	listener.HandleFirstLease(message.GetWriteLease(), Stream{stream}, term)
+}
+
+func (session *Session) handleAcceptance(stream *stream, acceptance *metapb.Acceptance) {
+	session.mu.Lock()
+	create := session.findCreateLocked(stream, acceptance.GetId())
+	if create == nil {
+		session.mu.Unlock()
+		return
+	}
+	listener := create.createListener
+	create.acceptanceIndex = acceptance.GetIndex()
+	session.mu.Unlock()
+	listener.HandleAcceptance(acceptance.GetAttributes())
+}
