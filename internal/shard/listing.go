@@ -37,10 +37,10 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 	}
 	var history *listingHistory
 	if isBusy || isQueue || replica.leasePolicy.IsVolatile(directory, attempt.now) {
-		history = replica.listingHistories.use(directory, replica.appliedIndex, attempt.now)
+		history = replica.listingHistories.use(directory, namespace.GetEntryCount(replica.store, directory), replica.appliedIndex, attempt.now)
 	}
 	// A difference leases only the changed entries. Full pages of a busy directory would add few others.
-	if isLeasingEntries && !isBusy && !request.IsBaseLeased || !attempt.addDifference(request, history) {
+	if isLeasingEntries && !isBusy && !request.IsBaseLeased || !attempt.addDifference(request, history, isLeasingEntries) {
 		if errno := attempt.addPage(request, history, isLeasingEntries); errno != 0 {
 			return errno
 		}
@@ -77,28 +77,41 @@ func (attempt *readAttempt) addPage(request *metapb.ReadDirectory, history *list
 
 // addDifference answers with the names that have changed since the client's last listing, and reports whether it could.
 // The answer depends on the same keys as a first page, and is the whole listing of one state.
-func (attempt *readAttempt) addDifference(request *metapb.ReadDirectory, history *listingHistory) bool {
+func (attempt *readAttempt) addDifference(request *metapb.ReadDirectory, history *listingHistory, isLeasingEntries bool) bool {
 	replica, directory := attempt.replica, volume.InodeID(request.Directory)
 	// A base from another replica may be ahead of this one.
 	if request.BaseIndex == 0 || request.BaseIndex > replica.appliedIndex || len(request.AfterName) > 0 {
 		return false
 	}
-	names, isKnown := history.listChangedNames(request.BaseIndex)
-	if !isKnown || uint64(len(names)) >= min(maxPageSize, namespace.GetEntryCount(replica.store, directory)) {
+	limit := uint64(maxDifferenceSize)
+	if isLeasingEntries {
+		limit = maxPageSize
+	}
+	limit = min(limit, namespace.GetEntryCount(replica.store, directory))
+	facts, isKnown := replica.listChanges(directory, history, request.BaseIndex, int(limit))
+	if !isKnown {
 		return false
 	}
-	attempt.response.Names, attempt.response.IsDifference, attempt.response.IsEndOfDirectory = replica.readNames(directory, names), true, true
+	if isLeasingEntries {
+		for position, shared := range facts {
+			facts[position] = &metapb.NameState{Directory: shared.Directory, Entry: shared.Entry}
+		}
+	}
+	attempt.response.Names, attempt.response.IsDifference, attempt.response.IsEndOfDirectory = facts, true, true
 	return true
 }
 
-// readNames returns the state of each valid one of names, present or absent.
-func (replica *Replica) readNames(directory volume.InodeID, names []string) (facts []*metapb.NameState) {
-	for _, name := range names {
-		if entry, errno := namespace.Lookup(replica.store, directory, name); errno == 0 {
-			facts = append(facts, &metapb.NameState{Directory: uint64(directory), Entry: entry})
+// listChanges is listingHistory.listChanges for the history of directory, which must exist.
+func (replica *Replica) listChanges(
+	directory volume.InodeID, history *listingHistory, baseIndex uint64, limit int,
+) (facts []*metapb.NameState, isKnown bool) {
+	return history.listChanges(baseIndex, limit, func(name string) *metapb.NameState {
+		entry, errno := namespace.Lookup(replica.store, directory, name)
+		if errno != 0 {
+			entry = &metapb.DirectoryEntry{Name: []byte(name)} // A name that cannot be looked up is in no listing.
 		}
-	}
-	return facts
+		return &metapb.NameState{Directory: uint64(directory), Entry: entry}
+	})
 }
 
 // leaseListedEntries leases the names and inodes of a page, so that the stat calls of `ls -l` need no request.

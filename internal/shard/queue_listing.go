@@ -45,15 +45,19 @@ func (replica *Replica) readQueuePage(
 		delete(replica.queues, directory)
 		return replica.readPage(directory, afterName, limit)
 	}
-	switch changedNames, isKnown := history.listChangedNames(listing.index); {
-	case !isCached || !isKnown:
+	var changes []*metapb.NameState
+	if isCached {
+		changes, isCached = replica.listChanges(directory, history, listing.index, maxHistoryChangeCount)
+	}
+	switch {
+	case !isCached:
 		if listing.names, _, errno = replica.readPage(directory, "", maxQueueNameCount); errno != 0 {
 			return nil, false, errno
 		}
-	case len(changedNames) > 0:
+	case len(changes) > 0:
 		compareNames := func(left, right *metapb.NameState) int { return bytes.Compare(left.Entry.Name, right.Entry.Name) }
 		isPresent := func(fact *metapb.NameState) bool { return fact.Entry.Inode != 0 }
-		listing.names = metapb.ApplyDifference(listing.names, replica.readNames(directory, changedNames), compareNames, isPresent)
+		listing.names = metapb.ApplyDifference(listing.names, changes, compareNames, isPresent)
 	}
 	listing.index = replica.appliedIndex
 	replica.queues[directory] = listing
