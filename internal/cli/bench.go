@@ -82,6 +82,7 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
 	flags.DurationVar(&options.Rotation, "rotate", 0, "give the whole load to one region at a time, for this long each")
 	flags.DurationVar(&options.Lifetime, "churn", 0, "mean lifetime of a client process; a tenth end by SIGKILL")
 	flags.IntVar(&options.SpoolCount, "spools", 1, "spools that share the clients; each is used from all regions")
+	flags.BoolVar(&options.KeepsListing, "keep-listing", false, "list a spool again only after a lost claim, instead of once per job")
 	flags.IntVar(&options.UploadDirectoryCount, "upload-directories", 1, "upload directories that share the spools")
 	flags.IntVar(&options.CachedFileCount, "cached-files", 0, "shared files that each client reads before its first request")
 	flags.IntVar(&options.HeldLockCount, "held-locks", 0, "locks that each client holds while it runs; a lost one is an error")

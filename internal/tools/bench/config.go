@@ -61,6 +61,8 @@ type Config struct {
 	Lifetime time.Duration
 	// SpoolCount spools share the clients. Each client uses one, and one of the upload directories.
 	SpoolCount, UploadDirectoryCount int
+	// KeepsListing makes a consumer list its spool again only after it has lost a claim.
+	KeepsListing bool
 	// MountDirectory, if set, gives each client process a mount of its own below it, from the ConfigPath of its target.
 	MountDirectory string
 	// MountCommand is "kivo mount", without the flags that differ between mounts.

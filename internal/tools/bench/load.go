@@ -35,6 +35,7 @@ type loadClient struct {
 	ownDirectory string
 	idleFiles    chan *openFile
 	spool        spool
+	lastListing  keptListing
 	lockedFiles  []file
 
 	window window

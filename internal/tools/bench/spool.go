@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"path"
+	"sync"
 )
 
 const (
@@ -51,24 +53,61 @@ func deliverJob(r *request, job string) {
 	}
 }
 
+// keptListing holds the jobs of a client's last listing that it has not tried.
+type keptListing struct {
+	mu   sync.Mutex
+	jobs []fs.DirEntry
+}
+
+// takeJob removes a random job, and returns "" if there is none.
+func (l *keptListing) takeJob(random *rand.Rand) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.jobs) == 0 {
+		return ""
+	}
+	index := random.IntN(len(l.jobs))
+	job := l.jobs[index].Name()
+	l.jobs[index], l.jobs = l.jobs[0], l.jobs[1:]
+	return job
+}
+
+func (l *keptListing) replaceJobs(jobs []fs.DirEntry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.jobs = jobs
+}
+
 // claimJob lists the queue, and tries random jobs until it has claimed one. Losing a race is a valid answer.
+// With Config.KeepsListing it first tries one job of the client's last listing, as a queue runner works through its scan.
 func claimJob(r *request) (job string, isClaimed bool) {
 	if r.isMissed {
 		return "", r.measure(listOperation, 0, nil)
 	}
+	if job = r.lastListing.takeJob(r.random); job != "" && tryClaim(r, job) {
+		return job, true
+	}
 	entries, err := listJobs(r.volume, r.getPath(r.spool.getQueueDirectory()))
 	r.report(listOperation, int64(len(entries)), err)
-	for _, index := range r.random.Perm(len(entries))[:min(maxClaimAttempts, len(entries))] {
-		job = entries[index].Name()
-		err := r.volume.Rename(r.getPath(path.Join(r.spool.getQueueDirectory(), job)), r.getPath(path.Join(r.spool.getClaimedDirectory(), job)))
-		if errors.Is(err, fs.ErrNotExist) {
-			r.report(lostClaimOperation, 0, nil)
-		} else if r.report(claimOperation, 0, err) {
-			r.reporter.addReceipt(receipt{Kind: claimedJob, Name: job})
-			return job, true
-		}
+	listing := keptListing{jobs: entries}
+	for attempt := 0; attempt < min(maxClaimAttempts, len(entries)) && !isClaimed; attempt++ {
+		job = listing.takeJob(r.random)
+		isClaimed = tryClaim(r, job)
 	}
-	return "", false
+	if r.config.KeepsListing {
+		r.lastListing.replaceJobs(listing.jobs)
+	}
+	return job, isClaimed
+}
+
+func tryClaim(r *request, job string) (isClaimed bool) {
+	err := r.volume.Rename(r.getPath(path.Join(r.spool.getQueueDirectory(), job)), r.getPath(path.Join(r.spool.getClaimedDirectory(), job)))
+	if errors.Is(err, fs.ErrNotExist) {
+		r.report(lostClaimOperation, 0, nil)
+	} else if isClaimed = r.report(claimOperation, 0, err); isClaimed {
+		r.reporter.addReceipt(receipt{Kind: claimedJob, Name: job})
+	}
+	return isClaimed
 }
 
 func listJobs(volume fileSystem, directory string) ([]fs.DirEntry, error) {
