@@ -67,6 +67,7 @@ func (replica *Replica) Advance(now time.Time) {
 		replica.maintainRegionLease(now)
 	}
 	if due&triggerConfirmation != 0 {
+		replica.resumeRecallingOperations(now)
 		replica.advanceWriteLeases(now)
 		replica.sendDueProgress(now)
 		replica.finishReleased()

@@ -33,7 +33,7 @@ func (replica *Replica) Acknowledge(attachment *Attachment, ids []uint64, now ti
 func (replica *Replica) observeFinishedRecalls() {
 	replica.progress.markChanged()
 	replica.observeUnblockedTransfers()
-	if replica.release.hasWaiters() || replica.progress.isUrgent() {
+	if replica.release.hasWaiters() || len(replica.parked.recalling) > 0 || replica.progress.isUrgent() {
 		replica.schedule.add(triggerConfirmation)
 	}
 }

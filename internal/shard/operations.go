@@ -30,6 +30,12 @@ func (replica *Replica) startOperation(current *call, now time.Time) {
 		replica.startUploadConfirmation(current)
 		return
 	}
+	if !replica.recallBeforeQueueChange(current, now) {
+		replica.admitOperation(current, now)
+	}
+}
+
+func (replica *Replica) admitOperation(current *call, now time.Time) {
 	replica.recallConflicts(current, func(now time.Time) {
 		replica.admit(current, getOperationWork(current.GetOperation().GetNamespace()), func(now time.Time) { replica.proposeOperation(current, now) }, now)
 	}, now)

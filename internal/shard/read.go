@@ -35,6 +35,7 @@ type read struct {
 type parkedRequests struct {
 	reads      []*read
 	operations []blockedOperation
+	recalling  []recallingOperation
 	// throttledQueues wait for room on their streams instead.
 	throttledQueues []*throttledQueue
 }
