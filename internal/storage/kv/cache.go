@@ -4,107 +4,132 @@ import (
 	"math"
 
 	"github.com/tidwall/btree"
+
+	"github.com/kivane/kivo/internal/storage/hashtable"
 )
 
-// recordOverhead estimates the bytes of a cached record besides its key and value.
-const recordOverhead = 144
+// maxDecodedCount bounds the records that reads keep decoded until the next flush.
+const maxDecodedCount = 2048
 
 // Cache is a Writer that keeps writes in memory until they are flushed, and
 // remembers recent reads. A key that is rewritten between two flushes is stored
 // once, and one that is created and deleted is never stored. All writes to the base must come from
 // its flushes. It is not safe for concurrent use. journal/shard-cache.md has the measurements.
+//
+// The functions Load and Put exchange decoded messages with it.
 type Cache struct {
 	base    Reader
-	records map[string]*record
+	records hashtable.Table[*record]
 	// A record is pinned if a scan cannot take it from the base. It enters ordered only when its
 	// table is scanned, which most never are. Until then it is in unordered, under its key's first byte.
 	ordered   btree.Map[string, *record]
 	unordered [math.MaxUint8 + 1][]*record
-	// ranges is sorted, and no prefix starts with another.
-	ranges  []*residentRange
-	cursors []*cursor
-	filter  keyFilter
+	// ranges holds those of each table. No prefix starts with another.
+	ranges     [math.MaxUint8 + 1][]*residentRange
+	rangeCount int
+	cursors    []*cursor
+	filter     keyFilter
 
 	dirty     []*record
 	dirtySize int
-	flushing  []*record
+	flushing  []pair
+	// decoded lists the records that Load has decoded. A flush leaves only encoded values, which the collector need not scan.
+	decoded []*record
 
 	// evictionQueue is a second-chance queue. It may hold records that have been pinned since.
 	evictionQueue             []*record
 	evictableSize, sizeTarget int
 }
 
-// record is the current state of one key.
-type record struct {
-	key string
-	// value is nil if the key is absent. It is replaced, never modified.
-	value []byte
-	// resident is the range that keeps the record in memory, or nil.
-	resident *residentRange
-	// queuedSize is the record's share of evictableSize. It is 0 unless the record is in evictionQueue.
-	queuedSize int
-	// mayBeStored is false if the base lacks the key once the flush in progress has finished.
-	mayBeStored                           bool
-	isDirty, isFlushing, isPinned, isUsed bool
-	// These say whether the record is in Cache.ordered and Cache.unordered. The latter may hold unpinned ones.
-	isOrdered, isUnordered bool
-	// isDropped is set once the record has left Cache.records.
-	isDropped bool
-}
-
-func (current *record) getSize() int { return recordOverhead + len(current.key) + len(current.value) }
-
 // NewCache returns an empty cache of base that keeps about sizeTarget bytes of evictable records.
-func NewCache(base Reader, sizeTarget int) *Cache {
-	return &Cache{base: base, records: map[string]*record{}, sizeTarget: sizeTarget}
-}
+func NewCache(base Reader, sizeTarget int) *Cache { return &Cache{base: base, sizeTarget: sizeTarget} }
 
 // Get implements Reader.
 func (cache *Cache) Get(key []byte) ([]byte, bool) {
-	if current := cache.records[string(key)]; current != nil {
+	if current := cache.loadRecord(key); current != nil {
+		return current.getValue(), true
+	}
+	return nil, false
+}
+
+// loadRecord returns the record of key, or nil if key is absent.
+func (cache *Cache) loadRecord(key []byte) *record {
+	hash := hashKey(key)
+	current := cache.findRecord(key, hash)
+	switch {
+	case current != nil:
 		current.isUsed = true
-		return current.value, current.value != nil
+	case cache.findLoadedRange(key) != nil || cache.filter.isAbsent(key):
+		return nil
+	default:
+		value, isFound := Get(cache.base, key)
+		if !isFound {
+			cache.filter.recordMiss(key)
+		}
+		current = cache.addRecord(key, hash)
+		current.mayBeStored = isFound
+		current.setContent(content{value: value})
+		cache.updateResidence(current)
 	}
-	if cache.findLoadedRange(key) != nil || cache.filter.isAbsent(key) {
-		return nil, false
+	if !current.isPresent() {
+		return nil
 	}
-	value, isFound := cache.base.Get(key)
-	if !isFound {
-		cache.filter.recordMiss(key)
+	return current
+}
+
+// keepDecoded gives current the message that its value decodes to.
+func (cache *Cache) keepDecoded(current *record, message Message) {
+	if !current.isListedAsDecoded {
+		if len(cache.decoded) == maxDecodedCount {
+			cache.releaseDecoded()
+		}
+		current.isListedAsDecoded, cache.decoded = true, append(cache.decoded, current)
 	}
-	current := &record{key: string(key), value: value, mayBeStored: isFound}
-	cache.records[current.key] = current
-	cache.updateResidence(current)
-	return value, isFound
+	current.message = message
+	current.guard.watch(message)
+}
+
+// releaseDecoded drops the messages of keepDecoded.
+func (cache *Cache) releaseDecoded() {
+	for _, current := range cache.decoded {
+		if current.isListedAsDecoded = false; current.value != nil {
+			current.guard.check(current.key, current.message)
+			current.message = nil
+		}
+	}
+	clear(cache.decoded)
+	cache.decoded = cache.decoded[:0]
 }
 
 // Set implements Writer.
-func (cache *Cache) Set(key, value []byte) { cache.write(key, append([]byte{}, value...)) }
+func (cache *Cache) Set(key, value []byte) {
+	cache.write(key, content{value: append([]byte{}, value...)})
+}
 
 // Delete implements Writer.
-func (cache *Cache) Delete(key []byte) { cache.write(key, nil) }
+func (cache *Cache) Delete(key []byte) { cache.write(key, content{}) }
 
-// write keeps value. nil deletes the key.
-func (cache *Cache) write(key, value []byte) {
+// write keeps next, and copies key.
+func (cache *Cache) write(key []byte, next content) {
 	cache.detachCursors()
-	current := cache.records[string(key)]
+	hash := hashKey(key)
+	current := cache.findRecord(key, hash)
 	if current == nil {
-		current = &record{key: string(key)}
+		current = cache.addRecord(key, hash)
 		resident := cache.findLoadedRange(key)
 		current.mayBeStored = resident == nil && !cache.filter.isAbsent(key)
 		current.setResident(resident)
-		cache.records[current.key] = current
 	}
-	if value != nil {
+	if next.isPresent() {
 		cache.filter.addKey(key)
 	}
-	if !current.isDirty {
-		current.isDirty = true
-		cache.dirty = append(cache.dirty, current)
-		cache.dirtySize += current.getSize()
+	if current.isDirty {
+		cache.dirtySize -= int(current.size)
+	} else {
+		current.isDirty, cache.dirty = true, append(cache.dirty, current)
 	}
-	cache.dirtySize += len(value) - len(current.value)
-	current.value = value
+	current.setContent(next)
+	cache.dirtySize += int(current.size)
 	cache.updateResidence(current)
 	if resident := current.resident; resident != nil && resident.recordCount > maxResidentRecordCount {
 		cache.unloadRange(resident)
@@ -113,14 +138,14 @@ func (cache *Cache) write(key, value []byte) {
 
 // updateResidence pins current, makes it evictable or drops it, as its state requires.
 func (cache *Cache) updateResidence(current *record) {
-	differsFromBase := current.isFlushing || (current.isDirty && (current.value != nil || current.mayBeStored))
-	current.isPinned = differsFromBase || (current.resident != nil && current.value != nil)
+	differsFromBase := current.isFlushing || (current.isDirty && (current.isPresent() || current.mayBeStored))
+	current.isPinned = differsFromBase || (current.resident != nil && current.isPresent())
 	if current.isPinned && !current.isOrdered && !current.isUnordered {
 		table := getTable(current.key)
 		current.isUnordered, cache.unordered[table] = true, append(cache.unordered[table], current)
 	} else if !current.isPinned && current.isOrdered {
 		current.isOrdered = false
-		cache.ordered.Delete(current.key)
+		cache.ordered.Delete(string(current.key))
 	}
 	switch {
 	case current.isPinned:
@@ -137,15 +162,15 @@ func (cache *Cache) queueForEviction(current *record) {
 	if current.queuedSize == 0 {
 		cache.evictionQueue = append(cache.evictionQueue, current)
 	}
-	cache.evictableSize += current.getSize() - current.queuedSize
-	current.queuedSize = current.getSize()
+	cache.evictableSize += int(current.size - current.queuedSize)
+	current.queuedSize = current.size
 }
 
 // dropRecord forgets an unpinned record. The lists that still point to it ignore it from now on.
 func (cache *Cache) dropRecord(current *record) {
 	if !current.isDropped {
 		current.isDropped = true
-		delete(cache.records, current.key)
+		cache.records.Remove(current.hash, current)
 	}
 	current.setResident(nil)
 	current.isDirty = false
@@ -155,7 +180,7 @@ func (cache *Cache) evictRecords() {
 	for cache.evictableSize > cache.sizeTarget {
 		oldest := cache.evictionQueue[0]
 		cache.evictionQueue[0], cache.evictionQueue = nil, cache.evictionQueue[1:]
-		cache.evictableSize -= oldest.queuedSize
+		cache.evictableSize -= int(oldest.queuedSize)
 		oldest.queuedSize = 0
 		switch {
 		case oldest.isPinned:

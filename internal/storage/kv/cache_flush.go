@@ -1,14 +1,21 @@
 package kv
 
 import (
+	"bytes"
 	"slices"
-	"strings"
 )
 
-// pair is a key and its value, which is nil if the key is absent.
+// pair is a key and its content at one time.
 type pair struct {
-	key   string
-	value []byte
+	key []byte
+	content
+	// source is the record of the key. Only the cache's goroutine may use it.
+	source *record
+}
+
+func (current *record) getPair() pair {
+	current.guard.check(current.key, current.message)
+	return pair{current.key, current.content, current}
 }
 
 // Flush is the writes that bring the base of a Cache up to date. The cache does not touch it before FinishFlush.
@@ -26,38 +33,42 @@ func (cache *Cache) GetDirtySize() int { return cache.dirtySize }
 func (cache *Cache) StartFlush() Flush {
 	cache.FinishFlush()
 	cache.pruneUnordered()
-	flush := Flush{pairs: make([]pair, 0, len(cache.dirty)), base: cache.base, scans: cache.filter.startScans()}
+	cache.releaseDecoded()
+	cache.flushing = make([]pair, 0, len(cache.dirty))
 	for _, current := range cache.dirty {
-		if current.isDirty && (current.value != nil || current.mayBeStored) {
-			flush.pairs = append(flush.pairs, pair{current.key, current.value})
-			current.isFlushing, current.mayBeStored = true, current.value != nil
-			cache.flushing = append(cache.flushing, current)
+		if current.isDirty && (current.isPresent() || current.mayBeStored) {
+			cache.flushing = append(cache.flushing, current.getPair())
+			current.isFlushing, current.mayBeStored = true, current.isPresent()
 		}
 		current.isDirty = false
 	}
-	cache.dirty, cache.dirtySize = nil, 0
-	return flush
+	clear(cache.dirty)
+	cache.dirty, cache.dirtySize = cache.dirty[:0], 0
+	return Flush{pairs: cache.flushing, base: cache.base, scans: cache.filter.startScans()}
 }
 
 // FinishFlush tells the cache that the writes of the last StartFlush have reached the base.
 func (cache *Cache) FinishFlush() {
-	for _, current := range cache.flushing {
-		current.isFlushing = false
+	for _, written := range cache.flushing {
+		current := written.source
+		if current.isFlushing = false; !current.isDirty {
+			current.guard.check(current.key, current.message)
+			current.setContent(content{value: written.value})
+		}
 		cache.updateResidence(current)
 	}
 	cache.flushing = nil
 	cache.filter.finishScans()
 }
 
-// WriteTo adds the writes to batch in key order, which a memtable inserts fastest.
+// WriteTo encodes the writes and adds them to batch in key order, which a memtable inserts fastest. It must precede FinishFlush.
 func (flush Flush) WriteTo(batch Writer) {
-	slices.SortFunc(flush.pairs, func(left, right pair) int { return strings.Compare(left.key, right.key) })
-	var key []byte
-	for _, written := range flush.pairs {
-		if key = append(key[:0], written.key...); written.value == nil {
-			batch.Delete(key)
+	slices.SortFunc(flush.pairs, func(left, right pair) int { return bytes.Compare(left.key, right.key) })
+	for index := range flush.pairs {
+		if written := &flush.pairs[index]; written.isPresent() {
+			batch.Set(written.key, written.encode(written.key))
 		} else {
-			batch.Set(key, written.value)
+			batch.Delete(written.key)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"slices"
-	"strings"
 )
 
 const (
@@ -40,43 +39,42 @@ func GetPrefixEnd(prefix []byte) []byte {
 // Retain keeps the keys that start with prefix in memory, unless they are too many or
 // overlap another retained prefix. It changes the speed of reads and never their results.
 func (cache *Cache) Retain(prefix []byte) {
-	position, isFound := cache.searchRanges(prefix)
-	if isFound {
-		cache.ranges[position].isUsed = true
-		return
+	ranges := &cache.ranges[getTable(prefix)]
+	for _, other := range *ranges {
+		if bytes.HasPrefix(prefix, other.prefix) || bytes.HasPrefix(other.prefix, prefix) {
+			other.isUsed = other.isUsed || len(other.prefix) == len(prefix)
+			return
+		}
 	}
-	isOverlapping := (position > 0 && bytes.HasPrefix(prefix, cache.ranges[position-1].prefix)) ||
-		(position < len(cache.ranges) && bytes.HasPrefix(cache.ranges[position].prefix, prefix))
-	if !isOverlapping && len(cache.ranges) < maxResidentRangeCount {
+	if cache.rangeCount < maxResidentRangeCount {
 		resident := &residentRange{prefix: bytes.Clone(prefix), end: GetPrefixEnd(prefix), isUsed: true}
 		cache.loadRange(resident)
-		cache.ranges = slices.Insert(cache.ranges, position, resident)
+		*ranges = append(*ranges, resident)
+		cache.rangeCount++
 	}
 }
 
 // ReleaseUnusedRanges forgets the prefixes that were not retained since its last call, and those that had too many keys.
 func (cache *Cache) ReleaseUnusedRanges() {
-	cache.ranges = slices.DeleteFunc(cache.ranges, func(resident *residentRange) bool {
-		if !resident.isUsed {
-			cache.unloadRange(resident)
-		}
-		resident.isUsed = false
-		return !resident.isLoaded
-	})
-}
-
-func (cache *Cache) searchRanges(key []byte) (position int, isFound bool) {
-	return slices.BinarySearchFunc(cache.ranges, key, func(resident *residentRange, key []byte) int { return bytes.Compare(resident.prefix, key) })
+	cache.rangeCount = 0
+	for table, ranges := range cache.ranges {
+		cache.ranges[table] = slices.DeleteFunc(ranges, func(resident *residentRange) bool {
+			if !resident.isUsed {
+				cache.unloadRange(resident)
+			}
+			resident.isUsed = false
+			return !resident.isLoaded
+		})
+		cache.rangeCount += len(cache.ranges[table])
+	}
 }
 
 // findLoadedRange returns the loaded range that contains key, or nil.
 func (cache *Cache) findLoadedRange(key []byte) *residentRange {
-	position, isFound := cache.searchRanges(key)
-	if !isFound {
-		position--
-	}
-	if position >= 0 && cache.ranges[position].isLoaded && bytes.HasPrefix(key, cache.ranges[position].prefix) {
-		return cache.ranges[position]
+	for _, resident := range cache.ranges[getTable(key)] {
+		if resident.isLoaded && bytes.HasPrefix(key, resident.prefix) {
+			return resident
+		}
 	}
 	return nil
 }
@@ -84,7 +82,7 @@ func (cache *Cache) findLoadedRange(key []byte) *residentRange {
 func (cache *Cache) loadRange(resident *residentRange) {
 	var present []pair
 	cache.Scan(resident.prefix, resident.end, func(key, value []byte) bool {
-		present = append(present, pair{string(key), append([]byte{}, value...)})
+		present = append(present, pair{key: bytes.Clone(key), content: content{value: append([]byte{}, value...)}})
 		return len(present) <= maxResidentRecordCount/2
 	})
 	if len(present) > maxResidentRecordCount/2 {
@@ -92,16 +90,22 @@ func (cache *Cache) loadRange(resident *residentRange) {
 	}
 	resident.isLoaded = true
 	for _, stored := range present {
-		if cache.records[stored.key] == nil {
-			cache.records[stored.key] = &record{key: stored.key, value: stored.value, mayBeStored: true}
+		if hash := hashKey(stored.key); cache.findRecord(stored.key, hash) == nil {
+			added := cache.addRecord(stored.key, hash)
+			added.mayBeStored = true
+			added.setContent(stored.content)
 		}
 	}
 	// Records of absent keys belong to the range too, or a later write could evict them.
-	for _, current := range cache.records {
-		if strings.HasPrefix(current.key, string(resident.prefix)) {
-			current.setResident(resident)
-			cache.updateResidence(current)
+	var members []*record
+	for current := range cache.records.All() {
+		if bytes.HasPrefix(current.key, resident.prefix) {
+			members = append(members, current)
 		}
+	}
+	for _, current := range members {
+		current.setResident(resident)
+		cache.updateResidence(current)
 	}
 }
 

@@ -20,7 +20,7 @@ type cursor struct {
 
 func (scan *cursor) load(isPositioned bool) {
 	if scan.isValid = isPositioned && (scan.end == nil || scan.iterator.Key() < string(scan.end)); scan.isValid {
-		scan.current = pair{scan.iterator.Key(), scan.iterator.Value().value}
+		scan.current = scan.iterator.Value().getPair()
 	}
 }
 
@@ -46,7 +46,7 @@ func (cache *Cache) detachCursors() {
 }
 
 // getTable returns the first byte of key, or 0.
-func getTable[Key string | []byte](key Key) int {
+func getTable(key []byte) int {
 	if len(key) == 0 {
 		return 0
 	}
@@ -63,7 +63,7 @@ func (cache *Cache) orderRecords(start, end []byte) {
 		for _, current := range cache.unordered[table] {
 			if current.isOrdered, current.isUnordered = current.isPinned, false; current.isPinned {
 				cache.detachCursors()
-				cache.ordered.Set(current.key, current)
+				cache.ordered.Set(string(current.key), current)
 			}
 		}
 		cache.unordered[table] = nil
@@ -88,20 +88,18 @@ func (cache *Cache) Scan(start, end []byte, visit func(key, value []byte) bool) 
 	cache.cursors = append(cache.cursors, scan)
 	defer func() { cache.cursors = cache.cursors[:len(cache.cursors)-1] }()
 
-	var keyBuffer []byte
 	visitPinned := func() bool {
 		pinned := scan.current
 		scan.advance()
-		keyBuffer = append(keyBuffer[:0], pinned.key...)
-		return pinned.value == nil || visit(keyBuffer, pinned.value)
+		return !pinned.isPresent() || visit(slices.Clip(pinned.key), pinned.encode(pinned.key))
 	}
 	isContinuing := true
 	if resident := cache.findLoadedRange(start); resident == nil || end == nil || bytes.Compare(end, resident.end) > 0 {
 		cache.base.Scan(start, end, func(key, value []byte) bool {
-			for isContinuing && scan.isValid && scan.current.key < string(key) {
+			for isContinuing && scan.isValid && bytes.Compare(scan.current.key, key) < 0 {
 				isContinuing = visitPinned()
 			}
-			if isContinuing && scan.isValid && scan.current.key == string(key) {
+			if isContinuing && scan.isValid && bytes.Equal(scan.current.key, key) {
 				isContinuing = visitPinned()
 			} else if isContinuing {
 				isContinuing = visit(key, value)

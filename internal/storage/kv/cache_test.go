@@ -119,7 +119,7 @@ func TestCacheMemoryIsBounded(t *testing.T) {
 	cache.FinishFlush()
 	cache.ReleaseUnusedRanges()
 	cache.Retain([]byte{1})
-	require.LessOrEqual(t, len(cache.records), sizeTarget/recordOverhead)
+	require.LessOrEqual(t, cache.records.Len(), sizeTarget/recordOverhead)
 	cache.StartFlush()
 	require.Zero(t, cache.ordered.Len()+len(cache.unordered[1]))
 	require.Len(t, collectPairs(cache.Scan, nil, nil, 2*keyCount), keyCount)
