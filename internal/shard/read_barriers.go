@@ -1,11 +1,11 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
@@ -25,13 +25,13 @@ func (entry readBarrier) isOutstanding(appliedIndex, appliedTerm uint64) bool {
 // when it appends the entry, and confirms then.
 type readBarrierTable struct {
 	// byKey holds the last read barrier of each key.
-	byKey map[volume.Key]readBarrier
+	byKey lease.KeyMap[readBarrier]
 	// last is the newest read barrier. All entries of its term up to its index have their barriers.
 	last readBarrier
 }
 
 func (table *readBarrierTable) prune(appliedIndex, appliedTerm uint64) {
-	maps.DeleteFunc(table.byKey, func(_ volume.Key, entry readBarrier) bool { return !entry.isOutstanding(appliedIndex, appliedTerm) })
+	table.byKey.DeleteFunc(func(entry *readBarrier) bool { return !entry.isOutstanding(appliedIndex, appliedTerm) })
 }
 
 // appendedEntry is an entry that this replica has appended as leader.
@@ -69,7 +69,7 @@ func (replica *Replica) addReadBarriers(entry appendedEntry, now time.Time) {
 		return
 	}
 	for _, key := range entry.keys {
-		replica.readBarriers.byKey[key] = entry.readBarrier
+		*replica.readBarriers.byKey.FindOrAdd(key) = entry.readBarrier
 	}
 	if len(entry.keys) > 0 {
 		replica.subleases.Recall(entry.keys, newCause(entry.index, entry.GetOperation()), now)
@@ -113,6 +113,6 @@ func (entry *appliedEntry) hasBarrierOn(key volume.Key) bool {
 
 // getReadBarrier returns the last entry that has set a read barrier on key and may still apply.
 func (replica *Replica) getReadBarrier(key volume.Key) (entry readBarrier, hasBarrier bool) {
-	entry = replica.readBarriers.byKey[key]
+	entry = replica.readBarriers.byKey.Get(key)
 	return entry, entry.isOutstanding(replica.appliedIndex, replica.appliedTerm)
 }

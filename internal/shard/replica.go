@@ -108,22 +108,21 @@ type Replica struct {
 func NewReplica(id volume.ShardID, incarnation uint64, environment Environment) *Replica {
 	self, subleases := identity{environment.Region, incarnation}, lease.NewSubleases()
 	replica := &Replica{
-		Environment:  environment,
-		id:           id,
-		self:         self,
-		proposals:    newProposalTable(self),
-		window:       newWindow(),
-		admission:    fairqueue.New[waitingCall](maxWaitingLoad, baseWork),
-		liveness:     newLiveness(id),
-		regionLease:  regionLease{self: self},
-		progress:     progressExchange{region: self.region, subleases: subleases},
-		readBarriers: readBarrierTable{byKey: map[volume.Key]readBarrier{}},
-		subleases:    subleases,
-		rights:       newRightState(),
-		locks:        newLockLeaseState(),
-		leasePolicy:  lease.NewPolicy(),
-		retention:    newRetentionState(environment.Region, environment.RetentionMode),
-		attachments:  map[volume.SessionID][]*Attachment{},
+		Environment: environment,
+		id:          id,
+		self:        self,
+		proposals:   newProposalTable(self),
+		window:      newWindow(),
+		admission:   fairqueue.New[waitingCall](maxWaitingLoad, baseWork),
+		liveness:    newLiveness(id),
+		regionLease: regionLease{self: self},
+		progress:    progressExchange{region: self.region, subleases: subleases},
+		subleases:   subleases,
+		rights:      newRightState(),
+		locks:       newLockLeaseState(),
+		leasePolicy: lease.NewPolicy(),
+		retention:   newRetentionState(environment.Region, environment.RetentionMode),
+		attachments: map[volume.SessionID][]*Attachment{},
 	}
 	replica.release = releaseTable{self: self, subleases: subleases, peers: &replica.progress.peers}
 	replica.writeLeases = lease.NewWriteLeases(subleases, replica.isTransferConfirmed, replica.isReservedElsewhere)

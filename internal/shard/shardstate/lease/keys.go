@@ -14,6 +14,8 @@ type slot struct {
 	key     volume.Key
 	scope   volume.InodeID
 	holders []holderID
+	// previous and next link the slots of one scope.
+	previous, next slotIndex
 	// releasedValue is 0 if it is unknown.
 	releasedValue uint64
 }
@@ -22,32 +24,33 @@ type slot struct {
 type keyTable struct {
 	slots       []slot
 	freeIndexes []slotIndex
-	byKey       map[volume.Key]slotIndex
-	byScope     map[volume.InodeID]map[slotIndex]struct{}
+	byKey       KeyMap[slotIndex]
+	// byScope holds the first slot of each scope.
+	byScope     map[volume.InodeID]slotIndex
 	lastSampled int
 }
 
 func newKeyTable() keyTable {
-	return keyTable{slots: make([]slot, 1), byKey: map[volume.Key]slotIndex{}, byScope: map[volume.InodeID]map[slotIndex]struct{}{}}
+	return keyTable{slots: make([]slot, 1), byScope: map[volume.InodeID]slotIndex{}}
 }
 
 func (table *keyTable) getHolders(key volume.Key) []holderID {
-	return table.slots[table.byKey[key]].holders
+	return table.slots[table.byKey.Get(key)].holders
 }
 
 // addHolder adds a holder that key does not have yet.
 func (table *keyTable) addHolder(key volume.Key, scope volume.InodeID, holder holderID) slotIndex {
-	index := table.byKey[key]
-	if index == 0 {
-		index = table.allocateSlot()
-		table.slots[index], table.byKey[key] = slot{key: key, scope: scope}, index
-		if table.byScope[scope] == nil {
-			table.byScope[scope] = map[slotIndex]struct{}{}
+	index := table.byKey.FindOrAdd(key)
+	if *index == 0 {
+		*index = table.allocateSlot()
+		added := &table.slots[*index]
+		added.key, added.scope, added.next, table.byScope[scope] = key, scope, table.byScope[scope], *index
+		if added.next != 0 {
+			table.slots[added.next].previous = *index
 		}
-		table.byScope[scope][index] = struct{}{}
 	}
-	table.slots[index].holders = append(table.slots[index].holders, holder)
-	return index
+	table.slots[*index].holders = append(table.slots[*index].holders, holder)
+	return *index
 }
 
 func (table *keyTable) allocateSlot() (index slotIndex) {
@@ -66,11 +69,24 @@ func (table *keyTable) removeHolder(index slotIndex, holder holderID) {
 	if entry.holders = entry.holders[:last]; last > 0 {
 		return
 	}
-	delete(table.byKey, entry.key)
-	if delete(table.byScope[entry.scope], index); len(table.byScope[entry.scope]) == 0 {
+	table.byKey.Delete(entry.key)
+	if entry.next != 0 {
+		table.slots[entry.next].previous = entry.previous
+	}
+	switch {
+	case entry.previous != 0:
+		table.slots[entry.previous].next = entry.next
+	case entry.next != 0:
+		table.byScope[entry.scope] = entry.next
+	default:
 		delete(table.byScope, entry.scope)
 	}
-	*entry, table.freeIndexes = slot{}, append(table.freeIndexes, index)
+	// Most keys have few holders, so the slot's next key can use the same array.
+	const maxReusedHolderCount = 4
+	if cap(entry.holders) > maxReusedHolderCount {
+		entry.holders = nil
+	}
+	*entry, table.freeIndexes = slot{holders: entry.holders}, append(table.freeIndexes, index)
 }
 
 // sampleHolder returns a holder of some key, so holders are chosen in proportion to their keys. The table must not be empty.

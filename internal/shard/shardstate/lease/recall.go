@@ -58,37 +58,35 @@ func (recall *Recall) GetSession() volume.SessionID { return recall.holder.clien
 // Recall invalidates keys at all their holders. The entry of cause is blocked
 // until these recalls, and earlier ones of the same keys, have finished.
 func (table *Subleases) Recall(keys []volume.Key, cause Cause, now time.Time) {
-	var holders []*Holder
-	var keysByHolder map[*Holder][]volume.Key
+	const typicalHolderCount = 8
+	holders := make([]*Holder, 0, typicalHolderCount)
 	for _, key := range keys {
-		for _, recall := range table.recallsByKey[key] {
+		for _, recall := range table.recallsByKey.Get(key) {
 			table.block(cause, recall)
 		}
 		for _, id := range table.keys.getHolders(key) {
 			holder := table.holders[id]
-			if keysByHolder == nil {
-				keysByHolder = map[*Holder][]volume.Key{}
-			}
-			if keysByHolder[holder] = append(keysByHolder[holder], key); len(keysByHolder[holder]) == 1 {
+			if holder.pendingKeys = append(holder.pendingKeys, key); len(holder.pendingKeys) == 1 {
 				holders = append(holders, holder)
 			}
 		}
 	}
 	for _, holder := range holders {
-		for batch := range slices.Chunk(keysByHolder[holder], maxRecallKeyCount) {
+		for batch := range slices.Chunk(holder.pendingKeys, maxRecallKeyCount) {
 			table.startRecall(holder, batch, cause, now)
 		}
+		holder.pendingKeys = nil
 	}
 }
 
 // RecallAll invalidates every sublease on behalf of cause.
 func (table *Subleases) RecallAll(cause Cause, now time.Time) {
-	table.Recall(sortKeys(slices.AppendSeq(slices.Collect(maps.Keys(table.keys.byKey)), maps.Keys(table.recallsByKey))), cause, now)
+	table.Recall(sortKeys(slices.AppendSeq(slices.Collect(table.keys.byKey.Keys()), table.recallsByKey.Keys())), cause, now)
 }
 
 // FindRecalledKeys returns the keys with an outstanding recall that satisfy isMatch.
 func (table *Subleases) FindRecalledKeys(isMatch func(volume.Key) bool) []volume.Key {
-	return sortKeys(slices.DeleteFunc(slices.Collect(maps.Keys(table.recallsByKey)), func(key volume.Key) bool { return !isMatch(key) }))
+	return sortKeys(slices.DeleteFunc(slices.Collect(table.recallsByKey.Keys()), func(key volume.Key) bool { return !isMatch(key) }))
 }
 
 // Acknowledge finishes the recall of holder with this ID, if it is outstanding.
@@ -130,7 +128,7 @@ func (table *Subleases) Expire(now time.Time) []*Recall {
 
 // GetBlockedIndexes returns the entries that wait for a recall, in ascending order.
 func (table *Subleases) GetBlockedIndexes() []uint64 {
-	return slices.Sorted(maps.Keys(table.recallsByIndex))
+	return listIndexes(table.recallsByIndex)
 }
 
 // IsBlocking reports whether requirement waits for a recall that exemption does not cover.
@@ -156,18 +154,19 @@ func (table *Subleases) GetRecalls() []*Recall {
 	return recalls
 }
 
+// startRecall takes ownership of keys.
 func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cause, now time.Time) {
 	if table.resetIfExpired(holder, now) {
 		return
 	}
-	recall := &Recall{ID: holder.client.NextID(), StartTime: now, holder: holder}
+	recall := &Recall{ID: holder.client.NextID(), Keys: keys[:0], StartTime: now, holder: holder}
 	if holder.client.GetSession() == cause.Session {
 		recall.OwnSequence = cause.Sequence
 	}
 	for _, key := range keys {
-		if index := table.keys.byKey[key]; holder.grants[index] != 0 {
+		if index := table.keys.byKey.Get(key); holder.grants[index] != 0 {
 			table.remove(holder, index)
-			table.recallsByKey[key] = append(table.recallsByKey[key], recall)
+			appendToList(&table.recallsByKey, key, recall)
 			recall.Keys = append(recall.Keys, key)
 		}
 	}
@@ -195,7 +194,7 @@ func (table *Subleases) block(cause Cause, recall *Recall) {
 func (table *Subleases) finishRecall(recall *Recall) {
 	delete(recall.holder.recalls, recall.ID)
 	for _, key := range recall.Keys {
-		removeFromIndex(table.recallsByKey, key, recall)
+		removeFromList(&table.recallsByKey, key, recall)
 	}
 	for _, index := range recall.blockedIndexes {
 		removeFromIndex(table.recallsByIndex, index, recall)
@@ -206,4 +205,17 @@ func removeFromIndex[K, V comparable](index map[K][]V, key K, value V) {
 	if index[key] = slices.DeleteFunc(index[key], func(other V) bool { return other == value }); len(index[key]) == 0 {
 		delete(index, key)
 	}
+}
+
+// listIndexes returns the keys of byIndex in ascending order, or nil.
+func listIndexes[Value any](byIndex map[uint64]Value) []uint64 {
+	if len(byIndex) == 0 {
+		return nil
+	}
+	indexes := make([]uint64, 0, len(byIndex))
+	for index := range byIndex {
+		indexes = append(indexes, index)
+	}
+	slices.Sort(indexes)
+	return indexes
 }

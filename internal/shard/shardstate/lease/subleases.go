@@ -42,6 +42,8 @@ type Holder struct {
 	recalls map[uint64]*Recall
 	// recallOrder lists the recalls from the oldest outstanding one on.
 	recallOrder []*Recall
+	// pendingKeys collects the keys of the current call of Subleases.Recall, and is otherwise nil.
+	pendingKeys []volume.Key
 	// isDisconnected means that no acknowledgement or renewal can arrive any more.
 	isDisconnected bool
 }
@@ -66,7 +68,7 @@ type Subleases struct {
 	count      int
 	lastGrant  GrantID
 	// recallsByKey and recallsByIndex contain the outstanding recalls.
-	recallsByKey   map[volume.Key][]*Recall
+	recallsByKey   KeyMap[[]*Recall]
 	recallsByIndex map[uint64][]*Recall
 }
 
@@ -75,7 +77,6 @@ func NewSubleases() *Subleases {
 	return &Subleases{
 		holders:        map[holderID]*Holder{},
 		keys:           newKeyTable(),
-		recallsByKey:   map[volume.Key][]*Recall{},
 		recallsByIndex: map[uint64][]*Recall{},
 	}
 }
@@ -84,24 +85,27 @@ func NewSubleases() *Subleases {
 func (table *Subleases) Count() int { return table.count }
 
 // IsLeased reports whether any client has a sublease of key.
-func (table *Subleases) IsLeased(key volume.Key) bool { return table.keys.byKey[key] != 0 }
+func (table *Subleases) IsLeased(key volume.Key) bool { return table.keys.byKey.Get(key) != 0 }
 
 // GetGrant returns the current sublease of key that holder has.
 func (table *Subleases) GetGrant(holder *Holder, key volume.Key) GrantID {
-	return holder.grants[table.keys.byKey[key]]
+	if index := table.keys.byKey.Get(key); index != 0 {
+		return holder.grants[index]
+	}
+	return 0
 }
 
 // SetReleasedValue remembers a value of key that its holders may use, if it has any. Whatever
 // changes the key or ends the region's hold on it recalls all of them, and the value is then forgotten.
 func (table *Subleases) SetReleasedValue(key volume.Key, value uint64) {
-	if index := table.keys.byKey[key]; index != 0 {
+	if index := table.keys.byKey.Get(key); index != 0 {
 		table.keys.slots[index].releasedValue = value
 	}
 }
 
 // GetReleasedValue returns the value that SetReleasedValue remembered, or 0, and the scope of key.
 func (table *Subleases) GetReleasedValue(key volume.Key) (value uint64, scope volume.InodeID) {
-	entry := &table.keys.slots[table.keys.byKey[key]]
+	entry := &table.keys.slots[table.keys.byKey.Get(key)]
 	return entry.releasedValue, entry.scope
 }
 
@@ -133,7 +137,7 @@ func (table *Subleases) Grant(holder *Holder, key volume.Key, scope volume.Inode
 	}
 	if len(holder.grants) >= MaxHolderKeyCount {
 		table.evict(holder, now)
-	} else if table.count >= MaxSubleaseCount || len(table.keys.byKey) >= MaxKeyCount {
+	} else if table.count >= MaxSubleaseCount || table.keys.byKey.Len() >= MaxKeyCount {
 		table.evict(table.holders[table.keys.sampleHolder()], now)
 	}
 	table.count++
@@ -173,7 +177,7 @@ func (table *Subleases) FindKeys(isScopeMatch func(volume.InodeID) bool, isMatch
 // FindKeysInScope returns the subleased keys of scope that satisfy isMatch.
 func (table *Subleases) FindKeysInScope(scope volume.InodeID, isMatch func(volume.Key) bool) []volume.Key {
 	var keys []volume.Key
-	for index := range table.keys.byScope[scope] {
+	for index := table.keys.byScope[scope]; index != 0; index = table.keys.slots[index].next {
 		if key := table.keys.slots[index].key; isMatch(key) {
 			keys = append(keys, key)
 		}

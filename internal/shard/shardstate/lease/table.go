@@ -26,17 +26,19 @@ const (
 // A lease outlives its region's generation, unless it is retained. An expired region serves
 // nothing, and by the time it has joined again it has applied every change that it missed.
 type Table struct {
-	holders map[volume.Key]volume.RegionSet
+	holders KeyMap[volume.RegionSet]
 	// subtrees repeats the few subtree leases, which every request looks up for each ancestor.
-	subtrees map[volume.InodeID]volume.RegionSet
+	subtrees KeyMap[volume.RegionSet]
 	counts   [volume.RegionCount]int
+	// iterationCount counts the calls of GetKeys. It is not replicated.
+	iterationCount uint64
 	// retentions holds the leases of each region that are retained.
 	retentions [volume.RegionCount]map[volume.Key]*metapb.Retention
 }
 
 // LoadTable reads all leases from store.
 func LoadTable(store kv.Reader) *Table {
-	table := &Table{holders: map[volume.Key]volume.RegionSet{}, subtrees: map[volume.InodeID]volume.RegionSet{}}
+	table := &Table{}
 	for region := range table.retentions {
 		table.retentions[region] = map[volume.Key]*metapb.Retention{}
 	}
@@ -55,9 +57,9 @@ func LoadTable(store kv.Reader) *Table {
 // Get returns the regions that lease exactly key.
 func (table *Table) Get(key volume.Key) volume.RegionSet {
 	if key.Kind == volume.KindSubtree {
-		return table.subtrees[key.Inode]
+		return table.subtrees.Get(key)
 	}
-	return table.holders[key]
+	return table.holders.Get(key)
 }
 
 // Count returns the number of keys that region leases.
@@ -65,7 +67,7 @@ func (table *Table) Count(region volume.Region) int { return table.counts[region
 
 // Grant leases key to region, unless the region is at its limit.
 func (table *Table) Grant(store kv.Writer, key volume.Key, region volume.Region) {
-	if holders := table.holders[key]; !holders.Has(region) && table.counts[region] < MaxRegionLeaseCount {
+	if holders := table.holders.Get(key); !holders.Has(region) && table.counts[region] < MaxRegionLeaseCount {
 		table.save(store, key, holders.With(region))
 	}
 }
@@ -82,11 +84,16 @@ func (table *Table) Revoke(store kv.Writer, key volume.Key, regions volume.Regio
 	return holders & regions
 }
 
-// GetKeys iterates over the keys that region leases and may evict, in random order. Retained leases are not among them.
+// GetKeys iterates over the keys that region leases and may evict. Retained leases are not among them.
+// Each call starts at another key, so that a sample of the first ones is not always the same.
 func (table *Table) GetKeys(region volume.Region) iter.Seq[volume.Key] {
 	return func(yield func(volume.Key) bool) {
-		for key, holders := range table.holders {
-			if holders.Has(region) && !table.IsRetained(key, region) && !yield(key) {
+		const stride = 2654435761
+		table.iterationCount++
+		entries := table.holders.entries
+		for offset := range uint64(len(entries)) {
+			entry := &entries[(table.iterationCount*stride+offset)%uint64(len(entries))]
+			if entry.value.Has(region) && !table.IsRetained(entry.key, region) && !yield(entry.key) {
 				return
 			}
 		}
@@ -95,32 +102,32 @@ func (table *Table) GetKeys(region volume.Region) iter.Seq[volume.Key] {
 
 func (table *Table) save(store kv.Writer, key volume.Key, holders volume.RegionSet) {
 	table.update(key, holders)
-	encoded := append(make([]byte, 0, tableNameOffset+len(key.Name)), tablePrefix)
+	encoded := append(make([]byte, 0, tableNameOffset+volume.MaxNameSize), tablePrefix)
 	encoded = append(append(binary.BigEndian.AppendUint64(encoded, uint64(key.Inode)), byte(key.Kind)), key.Name...)
 	if holders == 0 {
-		store.Delete(encoded)
+		kv.Delete(store, encoded)
 	} else {
-		store.Set(encoded, table.appendRetentions([]byte{byte(holders)}, key))
+		kv.Set(store, encoded, table.appendRetentions([]byte{byte(holders)}, key))
 	}
 }
 
 func (table *Table) update(key volume.Key, holders volume.RegionSet) {
-	for region := range table.holders[key].All() {
+	for region := range table.holders.Get(key).All() {
 		table.counts[region]--
 	}
 	for region := range holders.All() {
 		table.counts[region]++
 	}
-	setHolders(table.holders, key, holders)
+	setHolders(&table.holders, key, holders)
 	if key.Kind == volume.KindSubtree {
-		setHolders(table.subtrees, key.Inode, holders)
+		setHolders(&table.subtrees, key, holders)
 	}
 }
 
-func setHolders[K comparable](index map[K]volume.RegionSet, key K, holders volume.RegionSet) {
+func setHolders(index *KeyMap[volume.RegionSet], key volume.Key, holders volume.RegionSet) {
 	if holders == 0 {
-		delete(index, key)
+		index.Delete(key)
 	} else {
-		index[key] = holders
+		*index.FindOrAdd(key) = holders
 	}
 }

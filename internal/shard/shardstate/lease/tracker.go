@@ -57,18 +57,31 @@ func (condition *Condition) AddCumulative(index uint64) {
 
 // Tracker remembers the changes that are not released yet.
 type Tracker struct {
-	// changes keeps only the last change of a key for each region. That suffices because
-	// a region does not confirm a change while an earlier recall of the key is outstanding.
-	changes map[volume.Key][volume.RegionCount]Requirement
-	// inherited keeps every requirement that a key takes from changes of other keys, since none implies another.
-	inherited map[volume.Key]Condition
+	// Every answer looks up the subtrees above its keys, which rarely have changes, so subtrees has those keys apart.
+	keys, subtrees KeyMap[keyChanges]
 	// unknown represents the changes before the restored index, whose keys this replica never saw.
 	unknown Condition
 }
 
+// keyChanges holds the requirements of one key.
+type keyChanges struct {
+	// last keeps only the last change of the key for each region. That suffices because
+	// a region does not confirm a change while an earlier recall of the key is outstanding.
+	last [volume.RegionCount]Requirement
+	// inherited keeps every requirement that the key takes from changes of other keys, since none implies another.
+	inherited Condition
+}
+
+func (tracker *Tracker) selectMap(key volume.Key) *KeyMap[keyChanges] {
+	if key.Kind == volume.KindSubtree {
+		return &tracker.subtrees
+	}
+	return &tracker.keys
+}
+
 // NewTracker returns a tracker for a replica that restored its state at restoredIndex.
 func NewTracker(restoredIndex uint64) *Tracker {
-	tracker := &Tracker{changes: map[volume.Key][volume.RegionCount]Requirement{}, inherited: map[volume.Key]Condition{}}
+	tracker := &Tracker{}
 	tracker.unknown.AddCumulative(restoredIndex)
 	return tracker
 }
@@ -78,17 +91,17 @@ func (tracker *Tracker) Record(key volume.Key, holders volume.RegionSet, index, 
 	if holders == 0 {
 		return
 	}
-	requirements := tracker.changes[key]
+	changes := tracker.selectMap(key).FindOrAdd(key)
 	for region := range holders.All() {
-		requirements[region] = Requirement{Region: region, Index: index, BarrierTerm: barrierTerm}
+		changes.last[region] = Requirement{Region: region, Index: index, BarrierTerm: barrierTerm}
 	}
-	tracker.changes[key] = requirements
 }
 
 // RecordIndirect is Record for a key that represents others, and is not recalled itself.
 func (tracker *Tracker) RecordIndirect(key volume.Key, holders volume.RegionSet, index, barrierTerm uint64) {
 	for region := range holders.All() {
-		tracker.inherited[key] = append(tracker.inherited[key], Requirement{Region: region, Index: index, BarrierTerm: barrierTerm})
+		changes := tracker.selectMap(key).FindOrAdd(key)
+		changes.inherited = append(changes.inherited, Requirement{Region: region, Index: index, BarrierTerm: barrierTerm})
 	}
 }
 
@@ -96,9 +109,8 @@ func (tracker *Tracker) RecordIndirect(key volume.Key, holders volume.RegionSet,
 // it no longer depends on the subtrees that it left, whose holders may still cache it.
 func (tracker *Tracker) Inherit(key volume.Key, condition Condition) {
 	for _, requirement := range condition {
-		if inherited := tracker.inherited[key]; !requirement.IsCumulative {
-			inherited.Add(requirement)
-			tracker.inherited[key] = inherited
+		if !requirement.IsCumulative {
+			tracker.selectMap(key).FindOrAdd(key).inherited.Add(requirement)
 		}
 	}
 }
@@ -108,8 +120,12 @@ func (tracker *Tracker) Collect(key volume.Key, condition *Condition) {
 	for _, requirement := range tracker.unknown {
 		condition.Add(requirement)
 	}
-	*condition = append(*condition, tracker.inherited[key]...)
-	for _, requirement := range tracker.changes[key] {
+	changes := tracker.selectMap(key).Find(key)
+	if changes == nil {
+		return
+	}
+	*condition = append(*condition, changes.inherited...)
+	for _, requirement := range &changes.last {
 		if requirement.Index != 0 {
 			condition.Add(requirement)
 		}
@@ -119,15 +135,15 @@ func (tracker *Tracker) Collect(key volume.Key, condition *Condition) {
 // Prune forgets the requirements that are met.
 func (tracker *Tracker) Prune(isMet func(Requirement) bool) {
 	tracker.unknown = slices.DeleteFunc(tracker.unknown, isMet)
-	for key, condition := range tracker.inherited {
-		if tracker.inherited[key] = slices.DeleteFunc(condition, isMet); len(tracker.inherited[key]) == 0 {
-			delete(tracker.inherited, key)
-		}
-	}
 	isPending := func(requirement Requirement) bool { return requirement.Index != 0 && !isMet(requirement) }
-	for key, requirements := range tracker.changes {
-		if !slices.ContainsFunc(requirements[:], isPending) {
-			delete(tracker.changes, key)
+	isReleased := func(changes *keyChanges) bool {
+		changes.inherited = slices.DeleteFunc(changes.inherited, isMet)
+		if slices.ContainsFunc(changes.last[:], isPending) {
+			return false
 		}
+		clear(changes.last[:])
+		return len(changes.inherited) == 0
 	}
+	tracker.keys.DeleteFunc(isReleased)
+	tracker.subtrees.DeleteFunc(isReleased)
 }

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -77,7 +76,7 @@ type WriteLeases struct {
 	isMet               func(Requirement) bool
 	isReservedElsewhere func(volume.Key) bool
 	// queues holds the leases of each key in the order of their tokens. The granted ones come first.
-	queues   map[volume.Key][]*WriteLease
+	queues   KeyMap[[]*WriteLease]
 	byHolder map[*Holder]*holderLeases
 	// names holds the leases of names by directory.
 	names map[volume.InodeID][]*WriteLease
@@ -104,7 +103,7 @@ type holderLeases struct {
 func NewWriteLeases(subleases *Subleases, isMet func(Requirement) bool, isReservedElsewhere func(volume.Key) bool) *WriteLeases {
 	return &WriteLeases{
 		subleases: subleases, isMet: isMet, isReservedElsewhere: isReservedElsewhere,
-		queues: map[volume.Key][]*WriteLease{}, byHolder: map[*Holder]*holderLeases{}, names: map[volume.InodeID][]*WriteLease{},
+		byHolder: map[*Holder]*holderLeases{}, names: map[volume.InodeID][]*WriteLease{},
 		recalled: map[*WriteLease]struct{}{}, blockCounts: map[uint64]int{},
 	}
 }
@@ -122,7 +121,7 @@ func (table *WriteLeases) Add(request WriteRequest, appliedIndex uint64, now tim
 	if key := added.Key; key.Kind == volume.KindName {
 		table.names[key.Inode] = append(table.names[key.Inode], added)
 	}
-	table.queues[added.Key] = append(table.queues[added.Key], added)
+	appendToList(&table.queues, added.Key, added)
 	if len(table.byHolder[holder].byID) > MaxHolderWriteLeaseCount {
 		table.RecallLease(added, now)
 	}
@@ -131,13 +130,13 @@ func (table *WriteLeases) Add(request WriteRequest, appliedIndex uint64, now tim
 
 // IsGrantable reports whether Add would grant request at once, and recall nothing.
 func (table *WriteLeases) IsGrantable(request WriteRequest) bool {
-	return len(table.queues[request.Key]) == 0 && !slices.ContainsFunc(request.Condition, func(requirement Requirement) bool { return !table.isMet(requirement) }) &&
+	return len(table.queues.Get(request.Key)) == 0 && !slices.ContainsFunc(request.Condition, func(requirement Requirement) bool { return !table.isMet(requirement) }) &&
 		!table.isReservedElsewhere(request.Key) && (table.byHolder[request.Holder] == nil || len(table.byHolder[request.Holder].byID) < MaxHolderWriteLeaseCount)
 }
 
 // Find returns the leases of a file, or of the names in a directory.
 func (table *WriteLeases) Find(inode volume.InodeID) []*WriteLease {
-	return slices.Concat(table.queues[volume.InodeKey(inode)], table.names[inode])
+	return slices.Concat(table.queues.Get(volume.InodeKey(inode)), table.names[inode])
 }
 
 // All iterates over the leases in the order of their tokens.
@@ -175,7 +174,7 @@ func (table *WriteLeases) EndIf(isObsolete func(*WriteLease) bool, now time.Time
 // The creator's region has the right to that file, so no transfer waits for the lease any more. It must not: the commit is
 // answered only after other mounts have dropped names, and one that waits for the directory's right holds the lock that this needs.
 func (table *WriteLeases) FollowCreate(name volume.Key, session volume.SessionID, token uint64, inode volume.InodeID, now time.Time) {
-	for _, lease := range table.queues[name] {
+	for _, lease := range table.queues.Get(name) {
 		if lease.Token == token && lease.GetSession() == session && lease.IsGranted {
 			if inode == 0 {
 				// A lock on the failed file must be known to be lost before another client can lock the name.
@@ -187,7 +186,7 @@ func (table *WriteLeases) FollowCreate(name volume.Key, session volume.SessionID
 			table.dequeue(lease)
 			table.unblock(lease)
 			lease.Key, lease.Right = volume.InodeKey(inode), ModeExclusive
-			table.queues[lease.Key] = append(table.queues[lease.Key], lease)
+			appendToList(&table.queues, lease.Key, lease)
 			table.advance(name, now)
 			return
 		}
@@ -209,7 +208,7 @@ func (table *WriteLeases) IsBlocking(index uint64) bool { return table.blockCoun
 
 // GetBlockedIndexes returns the entries that wait for a lease to end, in ascending order.
 func (table *WriteLeases) GetBlockedIndexes() []uint64 {
-	return slices.Sorted(maps.Keys(table.blockCounts))
+	return listIndexes(table.blockCounts)
 }
 
 // TakeUnblocked reports whether an entry has stopped waiting, or a reservation has ended, since the last call.
@@ -266,7 +265,7 @@ func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 // The lease stays queued, which is enough to exclude other locks: no other replica grants any on its file or name.
 func (table *WriteLeases) unblockTransfers(expired *WriteLease) {
 	table.unblock(expired)
-	table.cancel(slices.DeleteFunc(slices.Clone(table.queues[expired.Key]), func(lease *WriteLease) bool {
+	table.cancel(slices.DeleteFunc(slices.Clone(table.queues.Get(expired.Key)), func(lease *WriteLease) bool {
 		return lease.IsGranted || len(lease.blockedIndexes) == 0
 	}))
 }
@@ -323,7 +322,7 @@ func (table *WriteLeases) end(leases []*WriteLease, now time.Time) {
 // advance grants the waiting leases of key in order, and recalls what the first that must wait conflicts with.
 func (table *WriteLeases) advance(key volume.Key, now time.Time) {
 	for {
-		queue := table.queues[key]
+		queue := table.queues.Get(key)
 		position := slices.IndexFunc(queue, func(lease *WriteLease) bool { return !lease.IsGranted })
 		if position < 0 {
 			return
@@ -389,7 +388,7 @@ func (table *WriteLeases) unblock(lease *WriteLease) {
 }
 
 func (table *WriteLeases) dequeue(lease *WriteLease) {
-	removeFromIndex(table.queues, lease.Key, lease)
+	removeFromList(&table.queues, lease.Key, lease)
 	if lease.Key.Kind == volume.KindName {
 		removeFromIndex(table.names, lease.Key.Inode, lease)
 		table.endReservation(lease)
