@@ -51,7 +51,7 @@ func (m *mutation) checkWriteChunks(write *metapb.Write) syscall.Errno {
 
 // isInodeInUse reports whether the number of inode, which is probably new, still names records.
 func (m *mutation) isInodeInUse(inode volume.InodeID) bool {
-	return m.Presence.mayContain(m.store, makeInodeKey(inode)) && loadInode(m.store, inode) != nil || m.isBeingErased(inode)
+	return m.Presence.mayContain(m.store, makeInodeKey(inode)) && readInode(m.store, inode) != nil || m.isBeingErased(inode)
 }
 
 // isBeingErased reports whether an item of QUEUE_ERASED_RANGES names inode. The item would delete the extents of a new file with that number.
@@ -59,7 +59,7 @@ func (m *mutation) isBeingErased(inode volume.InodeID) bool {
 	if m.usage.QueueLengths[metapb.Queue_QUEUE_ERASED_RANGES] == 0 {
 		return false
 	}
-	_, isFound := m.store.Get(makeKey(tableErasures, uint64(inode)))
+	_, isFound := kv.Get(m.store, makeKey(tableErasures, uint64(inode)))
 	return isFound
 }
 
@@ -71,7 +71,7 @@ func (m *mutation) countErasure(item *metapb.QueueItem, delta int64) {
 	key := makeKey(tableErasures, item.Inode)
 	count, _ := loadNumber(m.store, key)
 	if count += uint64(delta); count == 0 {
-		m.store.Delete(key)
+		kv.Delete(m.store, key)
 	} else {
 		saveNumber(m.store, key, count)
 	}

@@ -22,7 +22,7 @@ type chunkRecord struct {
 
 // loadChunkRecord decodes three varints, of which the last two are absent if both are 0.
 func loadChunkRecord(store kv.Reader, key []byte) (record chunkRecord, isFound bool) {
-	value, isFound := store.Get(key)
+	value, isFound := kv.Get(store, key)
 	for _, field := range []*uint64{&record.count, &record.birth, &record.death} {
 		if len(value) > 0 {
 			*field = decodeNumber(key, value)
@@ -37,7 +37,7 @@ func saveChunkRecord(store kv.Writer, key []byte, record chunkRecord) {
 	if record.birth != 0 || record.death != 0 {
 		value = binary.AppendUvarint(binary.AppendUvarint(value, record.birth), record.death)
 	}
-	store.Set(key, value)
+	kv.Set(store, key, value)
 }
 
 func (record chunkRecord) isNeeded(snapshots *Catalog) bool {

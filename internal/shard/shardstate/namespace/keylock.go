@@ -46,10 +46,9 @@ func newEntryClaims(directory volume.InodeID, name string, isChanged bool) []cla
 	}
 }
 
+// loadHolders returns a slice that the caller must not modify.
 func loadHolders(store kv.Reader, key volume.Key) []*metapb.KeyHolder {
-	lock := &metapb.KeyLock{}
-	kv.GetMessage(store, makeLockKey(key), lock)
-	return lock.Holders
+	return slices.Clip(kv.Load[metapb.KeyLock](store, makeLockKey(key)).GetHolders())
 }
 
 // HasBlockedKeys reports whether IsBlocked is true of any key.
@@ -88,23 +87,23 @@ func (m *mutation) lockKey(transaction *metapb.Transaction, claim claim) {
 		Transaction: transaction.Id, Index: m.Index, IsShared: claim.isShared, IsChanged: claim.isChanged,
 		IsOrdered: transaction.IsOrdered, IsReservation: transaction.IsReservation,
 	}
-	kv.SetMessage(m.store, makeLockKey(claim.key), &metapb.KeyLock{Holders: append(loadHolders(m.store, claim.key), holder)})
+	kv.Put(m.store, makeLockKey(claim.key), &metapb.KeyLock{Holders: append(loadHolders(m.store, claim.key), holder)})
 }
 
 // lockForUpload takes the key of an inode that has no holders.
 func (m *mutation) lockForUpload(inode volume.InodeID) {
-	kv.SetMessage(m.store, makeLockKey(volume.InodeKey(inode)), &metapb.KeyLock{Holders: []*metapb.KeyHolder{{Index: m.Index, IsChanged: true}}})
+	kv.Put(m.store, makeLockKey(volume.InodeKey(inode)), &metapb.KeyLock{Holders: []*metapb.KeyHolder{{Index: m.Index, IsChanged: true}}})
 }
 
 func (m *mutation) unlockKey(transaction *metapb.TransactionID, key volume.Key) {
-	holders := slices.DeleteFunc(loadHolders(m.store, key), func(holder *metapb.KeyHolder) bool {
+	holders := slices.DeleteFunc(slices.Clone(loadHolders(m.store, key)), func(holder *metapb.KeyHolder) bool {
 		return holder.Transaction.GetSession() == transaction.GetSession() && holder.Transaction.GetNumber() == transaction.GetNumber()
 	})
 	if len(holders) == 0 {
-		m.store.Delete(makeLockKey(key))
+		kv.Delete(m.store, makeLockKey(key))
 		return
 	}
-	kv.SetMessage(m.store, makeLockKey(key), &metapb.KeyLock{Holders: holders})
+	kv.Put(m.store, makeLockKey(key), &metapb.KeyLock{Holders: holders})
 }
 
 // announceChanges tells the observer of the keys that claims change.

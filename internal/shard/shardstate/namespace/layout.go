@@ -61,7 +61,7 @@ func panicCorrupt(format string, arguments ...any) {
 }
 
 func loadNumber(store kv.Reader, key []byte) (number uint64, isFound bool) {
-	value, isFound := store.Get(key)
+	value, isFound := kv.Get(store, key)
 	if !isFound {
 		return 0, false
 	}
@@ -71,13 +71,13 @@ func loadNumber(store kv.Reader, key []byte) (number uint64, isFound bool) {
 func decodeNumber(key, value []byte) uint64 {
 	number, size := binary.Uvarint(value)
 	if size <= 0 {
-		panicCorrupt("key %x holds the malformed number %x", key, value)
+		panicCorrupt("key %x holds the malformed number %x", string(key), value)
 	}
 	return number
 }
 
 func saveNumber(store kv.Writer, key []byte, number uint64) {
-	store.Set(key, binary.AppendUvarint(nil, number))
+	kv.Set(store, key, binary.AppendUvarint(nil, number))
 }
 
 // deletePrefix deletes the keys that start with prefix. The caller bounds their number.
@@ -88,6 +88,6 @@ func deletePrefix(store kv.Writer, prefix []byte) {
 		return true
 	})
 	for _, key := range keys {
-		store.Delete(key)
+		kv.Delete(store, key)
 	}
 }

@@ -16,7 +16,7 @@ type mutation struct {
 	*Context
 	store kv.Writer
 	now   *metapb.Timestamp
-	// usage is written once, by saveUsage, if isUsageChanged.
+	// usage is shared with the store until editUsage copies it. saveUsage then writes it, once.
 	usage          *metapb.Usage
 	isUsageChanged bool
 	checker        claimChecker
@@ -30,7 +30,10 @@ func newMutation(ctx *Context, store kv.Writer) *mutation {
 
 // editUsage returns the counters and marks them as changed.
 func (m *mutation) editUsage() *metapb.Usage {
-	m.isUsageChanged = true
+	if !m.isUsageChanged {
+		m.usage, m.isUsageChanged = m.usage.CloneVT(), true
+		m.checker.usage = m.usage
+	}
 	return m.usage
 }
 
@@ -40,41 +43,17 @@ func (m *mutation) saveUsage() {
 		if m.Version < volume.ClusterVersion2 {
 			m.usage.QueueLengths = m.usage.QueueLengths[:metapb.Queue_QUEUE_REWRITES] // Version 1 stores no later queue.
 		}
-		kv.SetMessage(m.store, makeKey(tableUsage), m.usage)
+		kv.Put(m.store, makeKey(tableUsage), m.usage)
 	}
 }
 
 func (m *mutation) isLocal(inode volume.InodeID) bool { return inode != 0 && inode.Shard() == m.Shard }
 
-// inodeRecord is a decoded inode. Changes take effect with saveInode.
-type inodeRecord struct{ metapb.InodeRecord }
-
-func (record *inodeRecord) id() volume.InodeID { return volume.InodeID(record.Attributes.Inode) }
-func (record *inodeRecord) fileType() uint32   { return record.Attributes.Mode & syscall.S_IFMT }
-
-// loadInode returns nil if the shard has no such inode.
-func loadInode(store kv.Reader, inode volume.InodeID) *inodeRecord {
-	record := &inodeRecord{}
-	if !kv.GetMessage(store, makeInodeKey(inode), record) {
-		return nil
-	}
-	if record.Attributes.GetInode() != uint64(inode) {
-		panicCorrupt("the record of inode %d describes inode %d", inode, record.Attributes.GetInode())
-	}
-	return record
-}
-
-func (m *mutation) saveInode(record *inodeRecord) {
-	m.preserveInode(record)
-	record.Attributes.AllocatedSize = min(record.StoredSize, record.Attributes.Size)
-	kv.SetMessage(m.store, makeInodeKey(record.id()), record)
-}
-
 // newInode returns an unsaved inode with no links.
 func (m *mutation) newInode(template *metapb.Attributes) *inodeRecord {
-	record := &inodeRecord{}
+	record := allocateInode()
 	record.Epoch = m.Snapshots.getEpoch()
-	record.Attributes = &metapb.Attributes{
+	*record.Attributes = metapb.Attributes{
 		Inode: template.Inode, Mode: template.Mode & (syscall.S_IFMT | permissionBits), Uid: template.Uid, Gid: template.Gid,
 		Device: template.Device, SymlinkTarget: template.SymlinkTarget, Size: uint64(len(template.SymlinkTarget)),
 		AccessTime: m.now, ModifyTime: m.now, ChangeTime: m.now, Version: m.Index, ContentVersion: m.Index,
@@ -147,7 +126,7 @@ func (m *mutation) accountEntry(directory *inodeRecord, oldType, newType uint32)
 func (m *mutation) saveEntry(directory volume.InodeID, name string, inode volume.InodeID, fileType uint32, origin metapb.EntryOrigin) {
 	key := makeEntryKey(directory, name)
 	if m.preserveRow(key); inode == 0 {
-		m.store.Delete(key)
+		kv.Delete(m.store, key)
 		return
 	}
 	entry := &metapb.DirectoryEntry{Inode: uint64(inode), Type: fileType, Epoch: m.Snapshots.getEpoch()}

@@ -61,7 +61,7 @@ func (m *mutation) checkCreatePermission(caller *metapb.Caller, create *metapb.C
 	if caller == nil || create == nil {
 		return 0
 	}
-	directory := loadInode(m.store, volume.InodeID(create.Directory))
+	directory := readInode(m.store, volume.InodeID(create.Directory))
 	if directory == nil {
 		return 0 // The create reports the missing directory.
 	}

@@ -59,7 +59,7 @@ func (m *mutation) enqueue(item *metapb.QueueItem) {
 
 // dequeue removes an item that is present.
 func (m *mutation) dequeue(item *metapb.QueueItem) {
-	m.store.Delete(makeQueueKey(item))
+	kv.Delete(m.store, makeQueueKey(item))
 	m.editUsage().QueueLengths[item.Queue]--
 	m.countErasure(item, -1)
 }

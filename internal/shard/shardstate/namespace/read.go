@@ -11,9 +11,9 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// GetAttributes returns the attributes of inode.
+// GetAttributes returns the attributes of inode, which the caller must not modify.
 func GetAttributes(store kv.Reader, inode volume.InodeID) (attributes *metapb.Attributes, isFound bool) {
-	record := loadInode(store, inode)
+	record := readInode(store, inode)
 	if record == nil {
 		return nil, false
 	}
@@ -28,7 +28,7 @@ func GetParent(store kv.Reader, inode volume.InodeID) (parent volume.InodeID, is
 
 // GetLockScope returns the directory whose delegation governs the locks of a regular file. No rename or unlink changes it.
 func GetLockScope(store kv.Reader, inode volume.InodeID) (scope volume.InodeID, isFound bool) {
-	record := loadInode(store, inode)
+	record := readInode(store, inode)
 	if record == nil || record.fileType() != syscall.S_IFREG {
 		return 0, false
 	}
@@ -38,7 +38,7 @@ func GetLockScope(store kv.Reader, inode volume.InodeID) (scope volume.InodeID, 
 
 // GetEntryCount returns the number of names in directory, or 0 if it does not exist.
 func GetEntryCount(store kv.Reader, directory volume.InodeID) uint64 {
-	if record := loadInode(store, directory); record != nil {
+	if record := readInode(store, directory); record != nil {
 		return record.EntryCount
 	}
 	return 0
@@ -60,7 +60,7 @@ func Lookup(store kv.Reader, directory volume.InodeID, name string) (*metapb.Dir
 }
 
 func checkReadableDirectory(store kv.Reader, directory volume.InodeID) syscall.Errno {
-	switch record := loadInode(store, directory); {
+	switch record := readInode(store, directory); {
 	case record == nil:
 		return syscall.ESTALE
 	case !posix.IsDirectory(record.fileType()):
@@ -94,7 +94,7 @@ func ReadDirectory(store kv.Reader, directory volume.InodeID, afterName string, 
 // before it exceeds maxCount extents or maxInlineSize bytes of inline data, but
 // end is always above offset. end is volume.MaxFileSize if no extent follows.
 func GetExtents(store kv.Reader, inode volume.InodeID, offset uint64, maxCount, maxInlineSize int) (extents []*metapb.Extent, end uint64, errno syscall.Errno) {
-	record := loadInode(store, inode)
+	record := readInode(store, inode)
 	if record == nil {
 		return nil, 0, syscall.ESTALE
 	}
@@ -124,7 +124,7 @@ func readExtents(store kv.Reader, record *inodeRecord, offset uint64, maxCount, 
 
 // GetXattrs returns all extended attributes of inode, in byte order of their names.
 func GetXattrs(store kv.Reader, inode volume.InodeID) ([]*metapb.Xattr, syscall.Errno) {
-	record := loadInode(store, inode)
+	record := readInode(store, inode)
 	if record == nil {
 		return nil, syscall.ESTALE
 	}
@@ -144,11 +144,11 @@ func readXattrs(store kv.Reader, record *inodeRecord) []*metapb.Xattr {
 	return xattrs
 }
 
-// GetUsage returns the counters of the shard.
+// GetUsage returns the counters of the shard, which the caller must not modify.
 func GetUsage(store kv.Reader) *metapb.Usage {
-	usage := &metapb.Usage{}
-	kv.GetMessage(store, makeKey(tableUsage), usage)
-	if missingCount := len(metapb.Queue_name) - len(usage.QueueLengths); missingCount > 0 {
+	usage := kv.Load[metapb.Usage](store, makeKey(tableUsage))
+	if missingCount := len(metapb.Queue_name) - len(usage.GetQueueLengths()); missingCount > 0 {
+		usage = cmp.Or(usage.CloneVT(), &metapb.Usage{})
 		usage.QueueLengths = append(usage.QueueLengths, make([]uint64, missingCount)...)
 	}
 	return usage
@@ -165,7 +165,7 @@ func DescribeEntry(store kv.Reader, directory volume.InodeID, name string, hasBl
 	if entry.Inode == 0 {
 		return &metapb.EntryDescription{IsAbsent: true}
 	}
-	record := loadInode(store, volume.InodeID(entry.Inode))
+	record := readInode(store, volume.InodeID(entry.Inode))
 	if record == nil || (hasBlockedKeys && (IsBlocked(store, volume.InodeKey(record.id())) || IsBlocked(store, volume.ListingKey(record.id())))) {
 		return &metapb.EntryDescription{}
 	}

@@ -43,7 +43,7 @@ func getRowBirth(key, value []byte) uint64 {
 	for key[0] != tableXattrs && len(value) > 0 {
 		field, _, size := protowire.ConsumeField(value)
 		if size < 0 {
-			panicCorrupt("key %x holds a malformed row: %v", key, protowire.ParseError(size))
+			panicCorrupt("key %x holds a malformed row: %v", string(key), protowire.ParseError(size))
 		}
 		if field == epochField {
 			birth, _ := protowire.ConsumeVarint(value[protowire.SizeTag(field):])
@@ -60,7 +60,7 @@ func (m *mutation) preserveRow(key []byte) {
 	if !m.Snapshots.hasSnapshots() {
 		return
 	}
-	value, isFound := m.store.Get(key)
+	value, isFound := kv.Get(m.store, key)
 	birth, death := getRowBirth(key, value), m.Snapshots.getEpoch()
 	if key[0] == tableXattrs {
 		// The history stands in for the epoch that the row lacks, so it also records that the attribute was absent.
@@ -77,7 +77,7 @@ func (m *mutation) preserveRow(key []byte) {
 // deleteRow deletes an inode, an extent or an extended attribute.
 func (m *mutation) deleteRow(key []byte) {
 	m.preserveRow(key)
-	m.store.Delete(key)
+	kv.Delete(m.store, key)
 }
 
 // preserveInode is preserveRow for the save of record, whose epoch it then renews.
@@ -107,7 +107,7 @@ func (m *mutation) changeRetainedSize(death uint64, delta int64) {
 	key := makeKey(tableRetainedSizes, death)
 	size, _ := loadNumber(m.store, key)
 	if size += uint64(delta); size == 0 {
-		m.store.Delete(key)
+		kv.Delete(m.store, key)
 	} else {
 		saveNumber(m.store, key, size)
 	}

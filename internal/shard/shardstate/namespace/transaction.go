@@ -64,7 +64,7 @@ func (m *mutation) checkNewIntent(id *metapb.TransactionID) syscall.Errno {
 	if id.Session != uint64(m.Session) {
 		return syscall.EIO
 	}
-	if _, isRefused := m.store.Get(makeTransactionKey(tableRefusals, id)); isRefused {
+	if _, isRefused := kv.Get(m.store, makeTransactionKey(tableRefusals, id)); isRefused {
 		return syscall.EAGAIN
 	}
 	return 0
@@ -123,7 +123,7 @@ func (m *mutation) applyClientResolution(resolution *metapb.Resolution) syscall.
 	}
 	m.resolve(resolution)
 	if !resolution.IsCommitted {
-		m.store.Delete(makeTransactionKey(tableRefusals, resolution.Id))
+		kv.Delete(m.store, makeTransactionKey(tableRefusals, resolution.Id))
 	}
 	return 0
 }
@@ -139,7 +139,7 @@ func (m *mutation) resolve(resolution *metapb.Resolution) {
 		m.commitIntent(intent)
 	} else {
 		m.announceChanges(claims...)
-		m.store.Delete(makeTransactionKey(tableIntents, id))
+		kv.Delete(m.store, makeTransactionKey(tableIntents, id))
 	}
 	for _, claim := range claims {
 		m.unlockKey(id, claim.key)
@@ -175,7 +175,7 @@ func (m *mutation) query(id *metapb.TransactionID) metapb.TransactionState {
 		return record.State
 	}
 	if !m.IsFenced(volume.SessionID(id.GetSession())) {
-		m.store.Set(makeTransactionKey(tableRefusals, id), nil)
+		kv.Set(m.store, makeTransactionKey(tableRefusals, id), nil)
 	}
 	return metapb.TransactionState_TRANSACTION_STATE_ABORTED
 }
@@ -185,5 +185,5 @@ func (m *mutation) query(id *metapb.TransactionID) metapb.TransactionState {
 func PurgeSession(store kv.Writer, session volume.SessionID) {
 	deletePrefix(store, makeKey(tableRefusals, uint64(session)))
 	deletePrefix(store, makeKey(tableRollbacks, uint64(session)))
-	store.Delete(makeKey(tableSweepLowWatermarks, uint64(session)))
+	kv.Delete(store, makeKey(tableSweepLowWatermarks, uint64(session)))
 }

@@ -38,7 +38,7 @@ func (m *mutation) addPendingWrite(file *inodeRecord, undo *metapb.UndoRecord, u
 	}
 	pending := &metapb.PendingWrite{Index: m.Index, Sequence: m.Sequence, HasUnconfirmedChunks: len(unconfirmedChunks) > 0}
 	file.PendingWrites = append(file.PendingWrites, pending)
-	kv.SetMessage(m.store, makeUndoKey(file, pending), undo)
+	kv.Put(m.store, makeUndoKey(file, pending), undo)
 	if pending.HasUnconfirmedChunks {
 		item := newUploadItem(file, pending)
 		item.Chunks = unconfirmedChunks
@@ -46,13 +46,14 @@ func (m *mutation) addPendingWrite(file *inodeRecord, undo *metapb.UndoRecord, u
 	}
 }
 
-// takeUndoRecord removes the records of a pending Write.
+// takeUndoRecord removes the records of a pending Write. The caller must not modify the result.
 func (m *mutation) takeUndoRecord(file *inodeRecord, pending *metapb.PendingWrite) *metapb.UndoRecord {
-	undo, key := &metapb.UndoRecord{}, makeUndoKey(file, pending)
-	if !kv.GetMessage(m.store, key, undo) {
+	key := makeUndoKey(file, pending)
+	undo := kv.Load[metapb.UndoRecord](m.store, key)
+	if undo == nil {
 		panicCorrupt("inode %d has no undo record for sequence %d", file.id(), pending.Sequence)
 	}
-	m.store.Delete(key)
+	kv.Delete(m.store, key)
 	if pending.HasUnconfirmedChunks {
 		m.dequeue(newUploadItem(file, pending))
 	}
@@ -63,7 +64,7 @@ func (m *mutation) savePendingWrites(file *inodeRecord, remaining []*metapb.Pend
 	file.PendingWrites = remaining
 	if len(remaining) == 0 {
 		file.Uploader = 0
-		m.store.Delete(makeLockKey(volume.InodeKey(file.id())))
+		kv.Delete(m.store, makeLockKey(volume.InodeKey(file.id())))
 	}
 	m.saveInode(file)
 }
@@ -106,7 +107,7 @@ func (m *mutation) isRolledBack(file *inodeRecord, sequence uint64) bool {
 	if isPending {
 		return false
 	}
-	_, isRecorded := m.store.Get(makeKey(tableRollbacks, uint64(m.Session), sequence))
+	_, isRecorded := kv.Get(m.store, makeKey(tableRollbacks, uint64(m.Session), sequence))
 	return isRecorded
 }
 
@@ -167,12 +168,12 @@ func (m *mutation) abandonWrite(file *inodeRecord, sequence uint64) bool {
 func (m *mutation) rollBackWrites(file *inodeRecord, position int) {
 	m.Observer.BeforeChange(volume.InodeKey(file.id()))
 	for _, pending := range slices.Backward(file.PendingWrites[position:]) {
-		undo := m.takeUndoRecord(file, pending)
+		undo := m.takeUndoRecord(file, pending).CloneVT()
 		m.revertContent(file, undo)
 		restoreLostWrites(file, undo)
 		restoreWriters(file, undo)
 		if !m.IsFenced(volume.SessionID(file.Uploader)) {
-			m.store.Set(makeKey(tableRollbacks, file.Uploader, pending.Sequence), nil)
+			kv.Set(m.store, makeKey(tableRollbacks, file.Uploader, pending.Sequence), nil)
 		}
 	}
 	m.touchInode(file)
@@ -183,7 +184,7 @@ func (m *mutation) rollBackWrites(file *inodeRecord, position int) {
 // ListUnconfirmedWrites returns the session and the sequences of the Writes whose unconfirmed chunks block inode.
 // No intent holds an inode that has any.
 func ListUnconfirmedWrites(store kv.Reader, inode volume.InodeID) (uploader volume.SessionID, sequences []uint64) {
-	file := loadInode(store, inode)
+	file := readInode(store, inode)
 	if file == nil {
 		return 0, nil
 	}

@@ -42,7 +42,7 @@ func ListUnleasedTargets(store kv.Reader, shard volume.ShardID, operation *metap
 		inode := volume.InodeID(step.Inode)
 		if step.ExpectedInode != 0 || step.ReplacesAnyLocalFile && loadEntry(store, name.Inode, name.Name).Inode != 0 {
 			add(volume.InodeKey(inode), nil)
-		} else if file := loadInode(store, inode); file != nil && len(file.listBlockingWriters(false)) > 0 {
+		} else if file := readInode(store, inode); file != nil && len(file.listBlockingWriters(false)) > 0 {
 			add(volume.InodeKey(inode), nil)
 		}
 	}
