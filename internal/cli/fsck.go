@@ -17,14 +17,14 @@ func init() { register(groupInspect, newFsckCommand) }
 
 func newFsckCommand(global *globalOptions) *cobra.Command {
 	var (
-		isJSON, skipsChunks bool
-		region              string
+		isJSON, skipsChunks  bool
+		region, snapshotName string
 	)
 	command := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check the volume's structure and count the copies of its data",
 		Long: `Check reachability, link counts, extents and chunk references, and count the copies
-of each chunk per region. The volume stays in use, and nothing is changed.
+of each chunk per region, including those that only snapshots need. The volume stays in use, and nothing is changed.
 The exit status is 1 if there is a problem or the check cannot be completed.`,
 		Example: "  kivo fsck --config admin.yaml\n  kivo fsck --region europe --skip-chunks --json",
 		Args:    cobra.NoArgs,
@@ -33,7 +33,7 @@ The exit status is 1 if there is a problem or the check cannot be completed.`,
 			if err != nil {
 				return err
 			}
-			report, err := fsck.CheckCluster(command.Context(), endpoint, region, skipsChunks)
+			report, err := fsck.CheckSnapshot(command.Context(), endpoint, snapshotName, region, skipsChunks)
 			if err != nil {
 				return err
 			}
@@ -50,6 +50,7 @@ The exit status is 1 if there is a problem or the check cannot be completed.`,
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	command.Flags().BoolVar(&skipsChunks, "skip-chunks", false, "do not ask the chunk stores for their copies")
 	command.Flags().StringVar(&region, "region", "", "check the shard replicas of this region (default: the first that answers)")
+	command.Flags().StringVar(&snapshotName, "snapshot", "", "check the tree of the snapshot with this `name`, in place of the live one")
 	return command
 }
 
@@ -64,6 +65,9 @@ func formatFsckReport(report *fsck.Report, regions []string, skipsChunks bool) s
 			fmt.Fprintf(&text, " %s=%d", name, report.RegionCopyCounts[region])
 		}
 		text.WriteString("\n")
+	}
+	if report.RetainedChunkCount > 0 {
+		fmt.Fprintf(&text, "Retained:  %d of these chunks are needed only by snapshots\n", report.RetainedChunkCount)
 	}
 	if report.SkippedInodeCount > 0 {
 		fmt.Fprintf(&text, "Skipped:   %d inodes whose links across shards changed during the check\n", report.SkippedInodeCount)

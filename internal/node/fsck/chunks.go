@@ -12,7 +12,7 @@ import (
 // chunkState is what the stores and a chunk's shard say of it.
 type chunkState struct {
 	copies volume.RegionSet
-	// isCollected is set if the chunk lacks copies because no file refers to it any more.
+	// isCollected is set if the chunk lacks copies because no file or snapshot needs it any more.
 	isCollected bool
 }
 
@@ -62,19 +62,24 @@ func (c *check) checkChunks(ctx context.Context, shard volume.ShardID, fileChunk
 		if state.isCollected {
 			continue
 		}
-		c.countCopies(state.copies)
+		c.countCopies(state.copies, fileChunks[position].IsRetained)
 		if chunk := chunks[position]; state.copies == 0 {
-			c.addProblem(volume.InodeID(fileChunks[position].Inode),
-				fmt.Sprintf("no reachable region has chunk %d of session %d (%d bytes)", chunk.Counter, chunk.Session, chunk.Size))
+			description := fmt.Sprintf("no reachable region has chunk %d of session %d (%d bytes)", chunk.Counter, chunk.Session, chunk.Size)
+			if fileChunks[position].IsRetained {
+				description += ", which only snapshots need"
+			}
+			c.addProblem(volume.InodeID(fileChunks[position].Inode), description)
 		}
 	}
 	return err
 }
 
-func (c *check) countCopies(regions volume.RegionSet) {
+func (c *check) countCopies(regions volume.RegionSet, isRetained bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.report.ChunkCount++
+	if c.report.ChunkCount++; isRetained {
+		c.report.RetainedChunkCount++
+	}
 	if regions != 0 && regions != volume.AllRegions {
 		c.report.DegradedChunkCount++
 	}

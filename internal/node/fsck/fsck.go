@@ -59,6 +59,8 @@ type Report struct {
 	// ShardInodeCounts is indexed by shard.
 	ShardInodeCounts []uint64 `json:"shard_inode_counts"`
 	ChunkCount       uint64   `json:"chunk_count"`
+	// RetainedChunkCount is the part of ChunkCount that only snapshots need.
+	RetainedChunkCount uint64 `json:"retained_chunk_count"`
 	// RegionCopyCounts is the number of chunks that each region has.
 	RegionCopyCounts [volume.RegionCount]uint64 `json:"region_copy_counts"`
 	// DegradedChunkCount is the number of chunks that some but not all regions have.

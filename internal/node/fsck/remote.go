@@ -32,11 +32,18 @@ type remoteSource struct {
 	collector    *health.Collector
 	regions      []volume.Region
 	mapRefreshes *rate.Limiter
+	// snapshot is nil for the live volume.
+	snapshot *metapb.SnapshotID
 }
 
 // CheckCluster runs Check with an administrator's endpoint. It reads the replicas in
 // regionName or, if that is empty, in whichever regions can be reached.
 func CheckCluster(ctx context.Context, endpoint transport.Endpoint, regionName string, skipsChunks bool) (*Report, error) {
+	return CheckSnapshot(ctx, endpoint, "", regionName, skipsChunks)
+}
+
+// CheckSnapshot is CheckCluster for the tree of a snapshot, or for the live volume if snapshotName is empty.
+func CheckSnapshot(ctx context.Context, endpoint transport.Endpoint, snapshotName, regionName string, skipsChunks bool) (*Report, error) {
 	collector, err := health.NewCollector(endpoint)
 	if err != nil {
 		return nil, err
@@ -58,6 +65,11 @@ func CheckCluster(ctx context.Context, endpoint transport.Endpoint, regionName s
 	}
 	if len(source.regions) == 0 {
 		return nil, errors.New("no node answers; `kivo status` shows why")
+	}
+	if snapshotName != "" {
+		if source.snapshot, err = source.findSnapshot(ctx, snapshotName); err != nil {
+			return nil, err
+		}
 	}
 	source.Client = chunkclient.New(chunkclient.Config{Region: source.regions[0], ClusterMap: collector.ClusterMap.Get, Pool: collector.Pool, Logger: slog.Default()})
 	defer source.Close()
@@ -86,6 +98,7 @@ func (source *remoteSource) LocateChunks(ctx context.Context, chunks []*metapb.C
 // probeAnyReplica also returns the client of the replica that answered.
 func (source *remoteSource) probeAnyReplica(ctx context.Context, request *fsckpb.ProbeRequest) (*fsckpb.ProbeResponse, fsckpb.InspectionClient, error) {
 	var failures error
+	request.Snapshot = source.snapshot
 	for _, region := range source.regions {
 		node := clustermap.GetShardNode(source.collector.ClusterMap.Get(), volume.ShardID(request.Shard), region)
 		client := fsckpb.NewInspectionClient(source.collector.Pool.Get(node, transport.ClassMetadata))
@@ -112,7 +125,7 @@ func (source *remoteSource) ScanShard(ctx context.Context, shard volume.ShardID,
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := client.ScanShard(ctx, &fsckpb.ScanRequest{Shard: uint32(shard)})
+	stream, err := client.ScanShard(ctx, &fsckpb.ScanRequest{Shard: uint32(shard), Snapshot: source.snapshot})
 	for err == nil {
 		var findings *fsckpb.Findings
 		if findings, err = stream.Recv(); errors.Is(err, io.EOF) {

@@ -11,6 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/fsckpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/shard/snapshotread"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -50,11 +51,15 @@ func (server *Server) ViewCurrent(ctx context.Context, shard volume.ShardID, rea
 // ScanShard implements fsckpb.InspectionServer.
 func (server *Server) ScanShard(request *fsckpb.ScanRequest, stream grpc.ServerStreamingServer[fsckpb.Findings]) error {
 	shard := volume.ShardID(request.Shard)
-	var sendErr error
-	if err := server.ViewCurrent(stream.Context(), shard, func(store kv.Reader) { sendErr = namespace.CheckShard(store, shard, stream.Send) }); err != nil {
-		return err
-	}
-	return sendErr
+	var checkErr error
+	err := server.ViewCurrent(stream.Context(), shard, func(store kv.Reader) {
+		if request.Snapshot == nil {
+			checkErr = namespace.CheckShard(store, shard, stream.Send)
+		} else {
+			checkErr = snapshotread.ConvertError(shard, namespace.CheckSnapshot(store, request.Snapshot, shard, stream.Send))
+		}
+	})
+	return cmp.Or(err, checkErr)
 }
 
 // ListChunks implements fsckpb.InspectionServer.
@@ -86,6 +91,14 @@ func (server *Server) Probe(ctx context.Context, request *fsckpb.ProbeRequest) (
 	if count := max(len(request.Inodes), len(request.Entries), len(request.Chunks)); count > MaxProbeItemCount {
 		return nil, status.Errorf(codes.InvalidArgument, "the probe has %d items of one kind, limit %d", count, MaxProbeItemCount)
 	}
-	err = server.view(ctx, volume.ShardID(request.Shard), request.AllowsStale, func(store kv.Reader) { response = AnswerProbe(store, request) })
-	return response, err
+	shard := volume.ShardID(request.Shard)
+	var snapshotErr error
+	err = server.view(ctx, shard, request.AllowsStale, func(store kv.Reader) {
+		if request.Snapshot == nil {
+			response = AnswerProbe(store, request)
+		} else {
+			response, snapshotErr = AnswerSnapshotProbe(store, request)
+		}
+	})
+	return response, cmp.Or(err, snapshotread.ConvertError(shard, snapshotErr))
 }

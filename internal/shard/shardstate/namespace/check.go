@@ -51,24 +51,30 @@ func CheckShard(store kv.Reader, shard volume.ShardID, emit func(*fsckpb.Finding
 	c := &checker{store: store, shard: shard, emit: emit, part: &fsckpb.Findings{}, tops: map[volume.InodeID]volume.InodeID{}}
 	c.isUnconfirmed, c.snapshots = getUnconfirmedChunks(store), LoadCatalog(store)
 	usage := GetUsage(store)
-	passCount := usage.InodeCount/maxLinksInMemory + 1
-	for pass := range passCount {
-		c.checkInodes(func(inode volume.InodeID) bool { return uint64(inode)%passCount == pass })
-	}
-	if shard == volume.RootInode.Shard() && loadInode(store, volume.RootInode) == nil {
-		c.report(volume.RootInode, "the root directory is missing")
-	}
+	c.checkTree(usage.InodeCount)
 	queues := c.checkQueues(usage)
-	c.compareCount("the inode counter", usage.InodeCount, c.inodeCount)
 	c.compareCount("the number of queued orphans", usage.QueueLengths[metapb.Queue_QUEUE_ORPHANS], c.orphanCount)
-	c.compareCount("the number of directory entries", c.countRows(makeKey(tableEntries)), c.entryCount)
-	c.compareCount("the number of extended attributes", c.countRows(makeKey(tableXattrs)), c.xattrCount)
 	c.compareCount("the number of undo records", c.countRows(makeKey(tableUndo)), c.undoCount)
 	c.checkLocks(queues.claimCount + c.uploadLockCount)
 	c.checkContent(usage, queues.erasedRanges)
+	c.checkRetention()
 	c.part.Totals = &fsckpb.Totals{Usage: usage, DirectoryCount: c.directoryCount}
 	c.flush()
 	return c.err
+}
+
+// checkTree checks the inodes, entries and extended attributes. inodeCount is the stored counter.
+func (c *checker) checkTree(inodeCount uint64) {
+	passCount := inodeCount/maxLinksInMemory + 1
+	for pass := range passCount {
+		c.checkInodes(func(inode volume.InodeID) bool { return uint64(inode)%passCount == pass })
+	}
+	if c.shard == volume.RootInode.Shard() && loadInode(c.store, volume.RootInode) == nil {
+		c.report(volume.RootInode, "the root directory is missing")
+	}
+	c.compareCount("the inode counter", inodeCount, c.inodeCount)
+	c.compareCount("the number of directory entries", c.countRows(makeKey(tableEntries)), c.entryCount)
+	c.compareCount("the number of extended attributes", c.countRows(makeKey(tableXattrs)), c.xattrCount)
 }
 
 func (c *checker) flush() {

@@ -166,6 +166,13 @@ func (fs FileSystem) Describe(inodeNumber uint64) (fsmodel.Description, error) {
 	if err != nil {
 		return fsmodel.Description{}, err
 	}
+	return fs.Client.volume.describeInode(store, inode, func(entry *metapb.DirectoryEntry) {
+		fs.Client.remember(newName(inodeNumber, string(entry.Name)), entry)
+	})
+}
+
+// describeInode passes each entry of a directory to visit.
+func (v *Volume) describeInode(store kv.Reader, inode volume.InodeID, visit func(*metapb.DirectoryEntry)) (_ fsmodel.Description, err error) {
 	attributes, isFound := namespace.GetAttributes(store, inode)
 	if !isFound {
 		return fsmodel.Description{}, syscall.ESTALE
@@ -184,16 +191,16 @@ func (fs FileSystem) Describe(inodeNumber uint64) (fsmodel.Description, error) {
 		for _, entry := range entries {
 			afterName = string(entry.Name)
 			description.Entries[afterName] = entry.Inode
-			fs.Client.remember(newName(inodeNumber, afterName), entry)
+			visit(entry)
 		}
 	}
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
-		description.Content, err = fs.readContent(store, attributes)
+		description.Content, err = v.readContent(store, attributes)
 	}
 	return description, err
 }
 
-func (fs FileSystem) readContent(store kv.Reader, attributes *metapb.Attributes) ([]byte, error) {
+func (v *Volume) readContent(store kv.Reader, attributes *metapb.Attributes) ([]byte, error) {
 	content := make([]byte, attributes.Size)
 	for offset := uint64(0); offset < attributes.Size; {
 		var extents []*metapb.Extent
@@ -202,7 +209,7 @@ func (fs FileSystem) readContent(store kv.Reader, attributes *metapb.Attributes)
 			data := extent.InlineData
 			if extent.Chunk != nil {
 				var err error
-				if data, err = fs.Client.volume.ReadChunk(context.Background(), extent.Chunk, extent.ChunkOffset, extent.Length); err != nil {
+				if data, err = v.ReadChunk(context.Background(), extent.Chunk, extent.ChunkOffset, extent.Length); err != nil {
 					return nil, err
 				}
 			}
