@@ -74,13 +74,14 @@ func (options *daemonOptions) getArguments(global *globalOptions) []string {
 
 type mountOptions struct {
 	daemonOptions
-	mountPoint  string
-	stateFile   string
-	logFile     string
-	isReadOnly  bool
-	isNoExec    bool
-	isDetached  bool
-	isResumable bool
+	mountPoint     string
+	stateFile      string
+	logFile        string
+	isReadOnly     bool
+	isNoExec       bool
+	isDetached     bool
+	isResumable    bool
+	showsSnapshots bool
 }
 
 func newMountCommand(global *globalOptions) *cobra.Command {
@@ -91,7 +92,8 @@ func newMountCommand(global *globalOptions) *cobra.Command {
 		Long: `Mount the volume with FUSE. A supervisor process holds the mount and restarts
 the daemon if it dies. Unmount with umount, fusermount3 -u, SIGINT or SIGTERM.`,
 		Example: `  kivo mount --config client.yaml --region europe --detach /mnt/kivo
-  kivo mount --config client.yaml --subdir /sites/blog --read-only /srv/blog`,
+  kivo mount --config client.yaml --subdir /sites/blog --read-only /srv/blog
+  kivo mount --config client.yaml --snapshots --detach /mnt/kivo-snapshots`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.mountPoint = arguments[0]
@@ -106,6 +108,7 @@ the daemon if it dies. Unmount with umount, fusermount3 -u, SIGINT or SIGTERM.`,
 	flags := command.Flags()
 	options.addFlags(flags)
 	flags.BoolVar(&options.isReadOnly, "read-only", false, "refuse all changes")
+	flags.BoolVar(&options.showsSnapshots, snapshotsOption, false, "show each snapshot as a read-only directory, in place of the volume")
 	flags.BoolVar(&options.isNoExec, "no-exec", false, "refuse to execute files")
 	flags.BoolVar(&options.isDetached, "detach", false, "return once the mount is ready, and keep it running in the background")
 	flags.StringVar(&options.logFile, "log-file", "", "with --detach, append logs to `file` (default: in "+rootLogDirectory+", or the user's cache directory)")
@@ -125,6 +128,9 @@ func (options *mountOptions) run(ctx context.Context, global *globalOptions, onR
 	// A working directory would keep its file system busy.
 	if err := os.Chdir("/"); err != nil {
 		return err
+	}
+	if options.showsSnapshots {
+		return options.serveSnapshots(ctx, global, onReady)
 	}
 	runtime.GOMAXPROCS(supervisorThreadCount)
 	return supervisor.Run(ctx, supervisor.Options{
@@ -147,6 +153,9 @@ func (options *mountOptions) complete(global *globalOptions) (err error) {
 	}
 	if options.logFile != "" && !options.isDetached {
 		return usageError{errors.New("--log-file needs --detach; a mount in the foreground logs to standard error")}
+	}
+	if err := options.checkSnapshotOptions(); err != nil {
+		return err
 	}
 	if global.configPath, err = global.getConfigPath(); err != nil {
 		return err
@@ -171,7 +180,8 @@ func (options *mountOptions) startDetached(global *globalOptions) error {
 	defer logFile.Close()
 	arguments := append([]string{"mount"}, options.getArguments(global)...)
 	arguments = append(arguments, "--state-file="+options.stateFile, "--read-only="+strconv.FormatBool(options.isReadOnly),
-		"--no-exec="+strconv.FormatBool(options.isNoExec), "--resumable="+strconv.FormatBool(options.isResumable), options.mountPoint)
+		"--no-exec="+strconv.FormatBool(options.isNoExec), "--resumable="+strconv.FormatBool(options.isResumable),
+		"--"+snapshotsOption+"="+strconv.FormatBool(options.showsSnapshots), options.mountPoint)
 	return supervisor.StartDetached(arguments, logFile)
 }
 

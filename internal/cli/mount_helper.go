@@ -73,7 +73,7 @@ func translateMountOptions(optionList string, isSloppy bool) ([]string, error) {
 			flags = append(flags, "--read-only")
 		case option == "noexec" || option == "exec":
 			flags = append(flags, fmt.Sprintf("--no-exec=%t", option == "noexec"))
-		case option == "idmap" || option == hiddenCallersOption:
+		case option == "idmap" || option == hiddenCallersOption || option == snapshotsOption:
 			flags = append(flags, "--"+option)
 		case hasValue && slices.Contains(valueMountOptions, key):
 			flags = append(flags, "--"+option)
