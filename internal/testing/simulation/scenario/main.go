@@ -84,7 +84,7 @@ func main() {
 		run.supportedVersion = volume.BaseClusterVersion
 	}
 	slog.SetDefault(run.newLogger())
-	if err := virtual.Run(*seed, runTimeout, run.runPhases); err != nil {
+	if err := virtual.Run(*seed, runTimeout, func() { run.runPhases(*seed) }); err != nil {
 		run.reportViolation("%v", err)
 	}
 	for _, checked := range run.workloads {
@@ -99,7 +99,7 @@ func main() {
 	}
 }
 
-func (run *scenario) runPhases() {
+func (run *scenario) runPhases(seed uint64) {
 	run.startCluster()
 	if err := run.createWorkloads(); err != nil {
 		run.reportViolation("create the workloads: %v", err)
@@ -114,10 +114,16 @@ func (run *scenario) runPhases() {
 	for _, machine := range run.clients {
 		run.startActors(machine)
 	}
+	snapshots := run.startSnapshots(seed)
 	run.injectFaults()
 	run.trace("all faults have ended")
 	run.admin.process.Go(run.trustUnconfirmableDisks)
-	if err := cmp.Or(run.checkProgress(), run.admin.checkCluster(), run.admin.checkVersion(volume.LatestClusterVersion)); err != nil {
+	snapshots.stopTasks()
+	err := cmp.Or(run.checkProgress(), run.admin.checkCluster(), run.admin.checkVersion(volume.LatestClusterVersion))
+	if err == nil {
+		err = snapshots.checkSnapshots()
+	}
+	if err != nil {
 		run.reportViolation("after the faults: %v", err)
 	}
 }
