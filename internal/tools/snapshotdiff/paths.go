@@ -16,12 +16,18 @@ type pathResolver struct {
 
 	mu    sync.Mutex
 	paths map[client.Inode]string
-	// listings has, for each parent, a function that adds the paths of its subdirectories once.
-	listings map[client.Inode]func() error
+	// listings has each parent whose subdirectories are, or are being, added to paths.
+	listings map[client.Inode]*parentListing
+}
+
+type parentListing struct {
+	// err is set before done is closed.
+	done chan struct{}
+	err  error
 }
 
 func newPathResolver(snapshot *client.Snapshot) *pathResolver {
-	return &pathResolver{snapshot: snapshot, paths: map[client.Inode]string{client.RootInode: "/"}, listings: map[client.Inode]func() error{}}
+	return &pathResolver{snapshot: snapshot, paths: map[client.Inode]string{client.RootInode: "/"}, listings: map[client.Inode]*parentListing{}}
 }
 
 func (resolver *pathResolver) setPath(directory client.Inode, directoryPath string) {
@@ -45,14 +51,18 @@ func (resolver *pathResolver) getPath(ctx context.Context, directory client.Inod
 		return "", err
 	}
 	resolver.mu.Lock()
-	listParent := resolver.listings[described.Parent]
-	if listParent == nil {
-		listParent = sync.OnceValue(func() error { return resolver.addSubdirectories(ctx, described.Parent) })
-		resolver.listings[described.Parent] = listParent
+	listing, isStarted := resolver.listings[described.Parent]
+	if !isStarted {
+		listing = &parentListing{done: make(chan struct{})}
+		resolver.listings[described.Parent] = listing
 	}
 	resolver.mu.Unlock()
-	if err := listParent(); err != nil {
-		return "", err
+	if !isStarted {
+		listing.err = resolver.addSubdirectories(ctx, described.Parent)
+		close(listing.done)
+	}
+	if <-listing.done; listing.err != nil {
+		return "", listing.err
 	}
 	if known := resolver.getKnownPath(directory); known != "" {
 		return known, nil
