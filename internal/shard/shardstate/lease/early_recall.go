@@ -10,7 +10,7 @@ import (
 func (table *Subleases) RecallEarly(keys []volume.Key, cause Cause, now time.Time) (recalls []*Recall) {
 	table.Recall(keys, cause, now)
 	for _, key := range keys {
-		recalls = append(recalls, table.recallsByKey[key]...)
+		recalls = append(recalls, table.recallsByKey.Get(key)...)
 	}
 	return recalls
 }
