@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,9 +47,10 @@ type Volume struct {
 }
 
 type shard struct {
-	presence *namespace.PresenceFilter
-	store    *kv.Memory
-	index    uint64
+	presence  *namespace.PresenceFilter
+	snapshots *namespace.Catalog
+	store     *kv.Memory
+	index     uint64
 	// inodes follows the observer's AfterCreate and AfterRemove.
 	inodes map[volume.InodeID]bool
 }
@@ -61,6 +63,7 @@ func NewVolume(t testing.TB, shardCount int) *Volume {
 	for id := range volume.ShardID(shardCount) {
 		v.shards = append(v.shards, &shard{store: kv.NewMemory(), presence: namespace.NewPresenceFilter(), inodes: map[volume.InodeID]bool{}})
 		namespace.Initialize(v.shards[id].store, id)
+		v.shards[id].snapshots = namespace.LoadCatalog(v.shards[id].store)
 	}
 	v.shards[0].inodes[volume.RootInode] = true
 	return v
@@ -105,7 +108,7 @@ func (v *Volume) applyEntry(ctx *namespace.Context, apply func(store *countingWr
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	shard := v.shards[ctx.Shard]
-	ctx.Presence = shard.presence
+	ctx.Presence, ctx.Snapshots = shard.presence, shard.snapshots
 	shard.index++
 	observer := newObserver(v.t, shard, v.ChecksObserver)
 	ctx.Index, ctx.Time, ctx.Observer = shard.index, time.Now(), observer
@@ -236,7 +239,14 @@ func (v *Volume) Barrier(ctx context.Context, _ volume.ShardID) error { return c
 // Execute implements maintenance.Shards.
 func (v *Volume) Execute(_ context.Context, id volume.ShardID, command *metapb.NamespaceCommand) (result *metapb.NamespaceCommandResult, _ error) {
 	ctx := &namespace.Context{Shard: id}
-	v.applyEntry(ctx, func(store *countingWriter) { result = namespace.ApplyCommand(ctx, store, command.CloneVT()) })
+	v.applyEntry(ctx, func(store *countingWriter) {
+		if !ctx.Snapshots.IsFrozen() {
+			result = namespace.ApplyCommand(ctx, store, command.CloneVT())
+		}
+	})
+	if result == nil {
+		return nil, syscall.EAGAIN
+	}
 	return result, nil
 }
 
