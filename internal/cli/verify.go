@@ -42,6 +42,7 @@ type verifyOptions struct {
 	// counts is set once a run on a dev cluster has been recorded.
 	counts                 *verify.ProtocolCounts
 	minAcceptedCreateCount int
+	snapshotInterval       time.Duration
 }
 
 func newVerifyCommand(*globalOptions) *cobra.Command {
@@ -70,6 +71,7 @@ On separate machines, run "verify record" and then "verify audit" on each, and "
 	flags.StringSliceVar(&options.faults, "faults", nil, "`kinds` of fault, or none (default: all)")
 	flags.DurationVar(&options.maxFaultDuration, "max-fault-duration", 36*time.Second, "longest time for which one fault is held")
 	flags.DurationVar(&options.maxExtension, "max-extension", 0, "run up to this much longer, until every kind of fault was injected and every check has evidence")
+	flags.DurationVar(&options.snapshotInterval, "snapshot-interval", 3*time.Second, "time between the snapshots of a dev cluster, or 0 for none")
 	flags.IntVar(&options.minAcceptedCreateCount, "min-accepted-creates", 0, "inconclusive unless this many creates returned before their commit")
 	flags.IntVar(&options.minReturnCount, "min-lease-returns", 0, "inconclusive unless this many retained leases were returned; see kivo dev up --lease-retention churn")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
@@ -218,6 +220,9 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 	if layout == nil && (options.minReturnCount > 0 || options.minAcceptedCreateCount > 0) {
 		return usageError{errors.New("--min-lease-returns and --min-accepted-creates need a dev cluster, so they cannot be combined with --mount")}
 	}
+	if options.snapshotInterval < 0 {
+		return usageError{fmt.Errorf("--snapshot-interval is %v: expected 0 or more", options.snapshotInterval)}
+	}
 	recorder, err := options.newRecorder(layout)
 	if err != nil {
 		return err
@@ -233,8 +238,11 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 	if layout == nil {
 		err = record()
 	} else {
+		snapshots := &verify.SnapshotRecorder{
+			Recorder: recorder, AdminConfigPath: layout.AdminConfig, Region: layout.Regions[0], Interval: options.snapshotInterval, Injector: injector,
+		}
 		options.counts = verify.CountProtocolEvents(ctx, slices.Collect(maps.Values(getMetricsURLs(layout))), func() {
-			err = recorder.RecordSessions(ctx, layout, record)
+			err = snapshots.RecordSnapshots(ctx, func() error { return recorder.RecordSessions(ctx, layout, record) })
 		})
 	}
 	if ctx.Err() == nil && !errors.Is(err, verify.ErrNotStarted) {

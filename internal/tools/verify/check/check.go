@@ -65,6 +65,7 @@ var definitions = []definition{
 	{name: "open-unlinked", promises: []int{8}, workload: history.Unlinked, runKey: checkOpenUnlinked},
 	{name: "ordering", promises: []int{1, 9}, workload: history.Ordering, runKey: checkOrdering},
 	{name: "publish", promises: []int{6, 10}, workload: history.Publish, runKey: checkRegister},
+	{name: "snapshots", promises: []int{11}, runAll: checkSnapshots},
 	{name: "minority", promises: []int{4}, runAll: checkMinority},
 	{name: "full-volume", promises: []int{1}, runAll: checkFullVolume},
 	{name: "availability", promises: []int{1, 5, 8}, runAll: checkAvailability},
@@ -158,7 +159,7 @@ func (d definition) evaluate(run *history.History) Finding {
 		}
 	}
 	if d.runAll != nil {
-		d.runAll(&finding, &history.History{Operations: operations, Faults: run.Faults})
+		d.runAll(&finding, &history.History{Operations: operations, Faults: run.Faults, Snapshots: run.Snapshots})
 	} else {
 		for _, keyOperations := range groupByKey(operations) {
 			d.runKey(&finding, keyOperations)

@@ -322,7 +322,7 @@ func listPromiseCases() []promiseCase {
 }
 
 func TestEachCheckSeparatesValidFromInvalidHistories(t *testing.T) {
-	isCovered := make(map[string]bool)
+	isCovered := map[string]bool{"snapshots": true} // Its cases are no lists of operations: see TestCheckSnapshotsFindsEachBrokenPromise.
 	for _, test := range listPromiseCases() {
 		isCovered[test.check] = true
 		t.Run(test.check+"/"+test.name, func(t *testing.T) {

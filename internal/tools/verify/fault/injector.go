@@ -46,6 +46,7 @@ type Injector struct {
 	writer     *history.Writer
 	background sync.WaitGroup
 	planCount  atomic.Int64
+	filler     fillerGuard
 }
 
 // HasInjectedEveryKind may be called during Run.
@@ -143,6 +144,7 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 	case Nest:
 		return i.runPlan(ctx, *action.Plan)
 	case Fill:
+		i.filler.setFilled(true)
 		return retryUntilRecovered(func() error { return fillVolume(ctx, i.FillerDirectory) })
 	case WriteGarbage:
 		return retryUntilRecovered(func() error {
@@ -150,6 +152,7 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 			return err
 		})
 	case Free:
+		defer i.filler.setFilled(false)
 		return os.RemoveAll(i.FillerDirectory)
 	case Corrupt:
 		return corruptFiles(i.DataDirectories[action.Target], action.Path, action.Seed)

@@ -28,6 +28,7 @@ type record struct {
 	Operation *Operation `json:"operation,omitempty"`
 	Fault     *Fault     `json:"fault,omitempty"`
 	Session   *Session   `json:"session,omitempty"`
+	Snapshot  *Snapshot  `json:"snapshot,omitempty"`
 }
 
 // Writer appends to one history file. It is safe for concurrent use.
@@ -128,6 +129,8 @@ func (h *History) decode(source io.Reader) error {
 			h.Faults = append(h.Faults, line.Fault)
 		case line.Session != nil:
 			h.Sessions = append(h.Sessions, line.Session)
+		case line.Snapshot != nil:
+			h.Snapshots = append(h.Snapshots, line.Snapshot)
 		case line.Operation == nil:
 			return fmt.Errorf("line %d holds neither an operation nor a fault", lineNumber)
 		default:

@@ -58,6 +58,8 @@ const (
 const (
 	// SpoolQueue is the Key of operations on the directory of unclaimed jobs.
 	SpoolQueue = "new"
+	// SpoolStaging is the directory in which a job is written, before its delivery.
+	SpoolStaging = "tmp"
 	// MovedDirectoryCount is the number of directories in the Moves workload. They are numbered from 1.
 	MovedDirectoryCount = 6
 	// MethodRemove marks a Stage of the Removals workload that removes or replaces the directory Key.
@@ -288,6 +290,7 @@ type History struct {
 	Operations []*Operation
 	Faults     []*Fault
 	Sessions   []*Session
+	Snapshots  []*Snapshot
 }
 
 // Sort restores the order of Operations and Faults.
@@ -305,6 +308,9 @@ func SortOperations(operations []*Operation) {
 // order in the history is an order in real time although each clock is off by
 // up to uncertainty.
 func (h *History) Widen(uncertainty time.Duration) {
+	for _, snapshot := range h.Snapshots {
+		snapshot.Start, snapshot.End = snapshot.Start.Add(-uncertainty), snapshot.End.Add(uncertainty)
+	}
 	for _, operation := range h.Operations {
 		operation.Start = operation.Start.Add(-uncertainty)
 		if operation.Outcome != Pending {

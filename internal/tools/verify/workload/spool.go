@@ -26,7 +26,7 @@ const (
 // In the spool workload workers deliver jobs from tmp to new, list new, and race
 // to claim the same job by renaming it into one of the claimed directories.
 var spoolDefinition = definition{
-	directories: append([]string{"tmp", history.SpoolQueue}, listClaimedDirectories()...),
+	directories: append([]string{history.SpoolStaging, history.SpoolQueue}, listClaimedDirectories()...),
 	newSteps:    listSteps(deliverJob, consumeJob),
 	audit: func(c *client) {
 		c.auditEach(append(listClaimedDirectories(), history.SpoolQueue), func(c *client, directory string) { c.listJobs(directory) })
@@ -51,7 +51,7 @@ func getJobPath(directory string, job history.Value) string {
 func deliverJob(c *client) {
 	c.sleepUpTo(time.Second)
 	job := c.generateValue()
-	temporaryName := getJobPath("tmp", job)
+	temporaryName := getJobPath(history.SpoolStaging, job)
 	if c.stageFile(temporaryName, func(path string) error { return saveFile(path, os.O_CREATE, generateContent(job, blockSize)) }) {
 		c.call(history.Operation{Kind: history.Write, Key: history.SpoolQueue, Value: job}, func(*history.Result) error {
 			return renamePath(c.getPath(temporaryName), c.getPath(getJobPath(history.SpoolQueue, job)), 0)

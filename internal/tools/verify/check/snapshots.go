@@ -1,0 +1,72 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kivane/kivo/internal/tools/verify/history"
+)
+
+// checkSnapshots checks that each snapshot is a state of the volume from within the command that created it.
+func checkSnapshots(finding *Finding, run *history.History) {
+	isObserved := func(o *operation) bool { return o.Workload == history.Save || o.Workload == history.Spool }
+	changes := filterOperations(filterOperations(run.Operations, isObserved), isKind(history.Write, history.Claim))
+	if len(run.Snapshots) == 0 {
+		finding.Verdict = NotApplicable
+	}
+	for _, snapshot := range run.Snapshots {
+		cut := &operation{Workload: "snapshot", Kind: history.Read, Key: snapshot.Name, Start: snapshot.Start, End: snapshot.End}
+		if cut.Outcome = history.Completed; snapshot.Error != "" {
+			finding.addViolation([]*operation{cut}, "the snapshot is unreadable or inconsistent: %s", snapshot.Error)
+			continue
+		}
+		checkSnapshotJobs(finding, snapshot, cut)
+		// latest is the change with the latest start among those that the snapshot holds, or the command itself.
+		latest := cut
+		var absentChanges []*operation
+		for _, change := range changes {
+			switch isPresent, isComplete := findChange(snapshot, change); {
+			case isPresent && cut.Precedes(change):
+				finding.addViolation([]*operation{cut, change}, "a snapshot holds a change that started after it was created")
+			case !isComplete && change.IsSuccessful():
+				absentChanges = append(absentChanges, change)
+			case isComplete && change.IsSuccessful():
+				if finding.EvidenceCount++; change.Start > latest.Start {
+					latest = change
+				}
+			}
+		}
+		for _, change := range absentChanges {
+			if change.Precedes(cut) {
+				finding.addViolation([]*operation{change, cut}, "a snapshot lacks a change that was acknowledged before the command")
+			} else if change.Precedes(latest) {
+				finding.addViolation([]*operation{change, cut, latest}, "a snapshot holds a change without one that preceded it")
+			}
+		}
+	}
+	// Without these workloads, only an unreadable snapshot says anything.
+	if len(changes) == 0 && finding.ViolationCount == 0 {
+		finding.Verdict = NotApplicable
+	}
+}
+
+// findChange reports whether snapshot has any effect of a save, a delivery or a successful claim, and whether it has all.
+func findChange(snapshot *history.Snapshot, change *operation) (isPresent, isComplete bool) {
+	if change.Workload == history.Save {
+		file, isPresent := snapshot.Saves[change.Key]
+		return isPresent, file.Damage == "" && file.Size == change.Size && slices.Equal(file.Values, []history.Value{change.Value})
+	}
+	isPresent = slices.ContainsFunc(snapshot.JobDirectories[change.Value], func(directory string) bool {
+		return directory != history.SpoolStaging && (change.Kind == history.Write || directory != history.SpoolQueue && change.IsSuccessful())
+	})
+	return isPresent, isPresent
+}
+
+// checkSnapshotJobs finds a rename that has left both names. One that has left neither shows as a missing delivery or claim.
+func checkSnapshotJobs(finding *Finding, snapshot *history.Snapshot, cut *operation) {
+	for _, job := range slices.Sorted(maps.Keys(snapshot.JobDirectories)) {
+		if directories := snapshot.JobDirectories[job]; len(directories) > 1 {
+			finding.addViolation([]*operation{cut}, "a snapshot holds half of a rename: job %v is in %v", job, directories)
+		}
+	}
+}
