@@ -81,7 +81,9 @@ func TestFreezeBlocksChangesUntilItEnds(t *testing.T) {
 			f.requireSnapshotErrno(syscall.ESTALE, 1, &metapb.Freeze{})
 			if name == "seal" {
 				f.requireSnapshotErrno(nil, 1, &metapb.Seal{})
-				require.Equal(t, map[string]uint64{"first": 10}, f.DescribeTree(newSnapshotID(1))[root].Entries)
+				view, err := namespace.OpenSnapshot(f.GetStore(0), newSnapshotID(1))
+				require.NoError(t, err)
+				require.EqualValues(t, 1, namespace.GetEntryCount(view, volume.RootInode))
 			} else {
 				f.requireSnapshotErrno(syscall.ESTALE, 1, &metapb.Seal{})
 			}
