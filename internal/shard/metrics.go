@@ -9,14 +9,15 @@ import (
 
 // Metrics are shared by the replicas of one node.
 type Metrics struct {
-	requestDurations map[string]prometheus.Observer
-	shedRequests     prometheus.Counter
-	delayedRequests  prometheus.Counter
-	orderedReads     prometheus.Counter
-	recallTimeouts   prometheus.Counter
-	takeovers        prometheus.Counter
-	handoffs         prometheus.Counter
-	fileDelegations  prometheus.Counter
+	requestDurations  map[string]prometheus.Observer
+	shedRequests      prometheus.Counter
+	delayedRequests   prometheus.Counter
+	orderedReads      prometheus.Counter
+	recallTimeouts    prometheus.Counter
+	takeovers         prometheus.Counter
+	handoffs          prometheus.Counter
+	fileDelegations   prometheus.Counter
+	overlappedCreates prometheus.Counter
 
 	writeRecalls, rightAcquisitions    prometheus.Counter
 	retainedSubtrees, returnedSubtrees prometheus.Counter
@@ -34,14 +35,15 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		Buckets: []float64{.0005, .002, .01, .025, .035, .04, .05, .075, .08, .1, .15, .25, .5, 1, 2.5, 5},
 	}, []string{"kind"})
 	metrics := &Metrics{
-		requestDurations: map[string]prometheus.Observer{},
-		shedRequests:     newCounter("kivo_shard_shed_requests_total", "Client requests refused because the replica was overloaded or not serving."),
-		delayedRequests:  newCounter("kivo_shard_delayed_requests_total", "Client requests that waited for admission to the log."),
-		orderedReads:     newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
-		recallTimeouts:   newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
-		handoffs:         newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
-		fileDelegations:  newCounter("kivo_shard_file_delegations_total", "Single files whose locks were delegated to this region."),
-		takeovers:        newCounter("kivo_shard_takeovers_total", "Region leases that this node expired."),
+		requestDurations:  map[string]prometheus.Observer{},
+		shedRequests:      newCounter("kivo_shard_shed_requests_total", "Client requests refused because the replica was overloaded or not serving."),
+		delayedRequests:   newCounter("kivo_shard_delayed_requests_total", "Client requests that waited for admission to the log."),
+		orderedReads:      newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
+		recallTimeouts:    newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
+		handoffs:          newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
+		fileDelegations:   newCounter("kivo_shard_file_delegations_total", "Single files whose locks were delegated to this region."),
+		overlappedCreates: newCounter("kivo_shard_overlapped_creates_total", "Committed creates whose open returned before other regions confirmed."),
+		takeovers:         newCounter("kivo_shard_takeovers_total", "Region leases that this node expired."),
 
 		writeRecalls:      newCounter("kivo_shard_write_recalls_total", "Write leases recalled from clients."),
 		rightAcquisitions: newCounter("kivo_shard_write_right_acquisitions_total", "Log entries by which this region took the right to grant write leases on an inode."),

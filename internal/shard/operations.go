@@ -84,6 +84,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 		if change := entry.GetOperation().GetNamespace(); change != nil && change.GetConfirmUpload() == nil && !change.GetWrite().IsWriterUpdate() {
 			reply.addOperationDependencies(entry, change)
 			reply.addOperationFacts(entry)
+			reply.acceptCommittedCreate(entry)
 		}
 		reply.send()
 	}

@@ -134,12 +134,23 @@ func (replica *Replica) observeRetention(entry *appliedEntry) {
 	if entry.GetOperation() == nil || state.policy.IsIdle() {
 		return
 	}
+	write, isEmptyCreate := entry.GetOperation().GetNamespace().GetWrite(), false
+	if write != nil && replica.state.Version.HasUnsavedFiles() {
+		if isEmptyCreate = shardstate.IsEmptyCreate(write); isEmptyCreate {
+			state.policy.RecordCreate(volume.InodeID(write.Inode))
+		} else if state.policy.TakeFirstSave(volume.InodeID(write.Inode)) {
+			return
+		}
+	}
+	// The data of a create that was accepted before its commit does not follow that commit.
+	overlapsNextCommit := isEmptyCreate && !write.Create.IsExclusive && entry.GetOperation().AcceptanceIndex == 0
 	for _, change := range entry.Changes {
 		// The owner confirms a write with or without a lease.
 		if replica.state.GetOwner(change.Chain) != replica.Region {
 			state.policy.RecordWrite(retention.Write{
 				Chain: getDirectoryChain(change.Key, change.Chain), Region: origin,
 				Session: volume.SessionID(entry.GetOperation().Session), OtherHolders: change.Holders.Without(replica.Region),
+				OverlapsNextCommit: overlapsNextCommit,
 			}, state.lag.GetLag(), entry.now)
 		}
 	}

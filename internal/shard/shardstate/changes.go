@@ -104,6 +104,7 @@ func (apply *application) finishChanges() {
 	for _, change := range apply.Changes {
 		apply.forgetParent(change.Key)
 	}
+	apply.updateUnsavedFiles()
 	for _, attributes := range apply.Created {
 		if attributes.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 			apply.assignNewDirectory(volume.InodeID(attributes.Inode), volume.InodeID(attributes.Parent))

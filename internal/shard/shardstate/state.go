@@ -47,6 +47,7 @@ type State struct {
 	sessions      map[volume.SessionID]*sessionResults
 	fenced        sessionSet
 	writeRights   *lease.WriteRights
+	unsavedFiles  map[volume.InodeID]unsavedFile
 	presence      *namespace.PresenceFilter
 	// parents caches the parents of existing inodes.
 	parents *simplelru.LRU[volume.InodeID, volume.InodeID]
@@ -82,6 +83,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		sessions:      map[volume.SessionID]*sessionResults{},
 		fenced:        loadSessionSet(store),
 		writeRights:   lease.LoadWriteRights(store),
+		unsavedFiles:  loadUnsavedFiles(store),
 		parents:       parents,
 		presence:      namespace.NewPresenceFilter(),
 	}, nil
@@ -138,7 +140,8 @@ func (state *State) GetOwner(chain Chain) volume.Region {
 func (state *State) GetHolders(key volume.Key, chain Chain) volume.RegionSet {
 	holders := state.Leases.Get(key).With(state.GetOwner(chain))
 	_, entryHolders := state.getEntryHolders(key, chain)
-	return (holders | entryHolders | state.getSubtreeHolders(chain)) & state.Regions.GetActive()
+	wideHolders := (entryHolders | state.getSubtreeHolders(chain)) & state.getCoverableRegions(key)
+	return (holders | wideHolders) & state.Regions.GetActive()
 }
 
 // getEntryHolders returns the listing that key is an entry of, and the regions whose lease on that covers key.

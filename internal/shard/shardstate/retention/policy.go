@@ -42,11 +42,15 @@ type Policy struct {
 	region   volume.Region
 	mode     volume.RetentionMode
 	accounts map[volume.Key]*account
+	newFiles map[volume.InodeID]struct{}
 }
 
 // NewPolicy returns the policy of a replica in region, which has seen no reads.
 func NewPolicy(region volume.Region, mode volume.RetentionMode) *Policy {
-	return &Policy{region: region, mode: cmp.Or(mode, volume.RetentionAuto), accounts: map[volume.Key]*account{}}
+	return &Policy{
+		region: region, mode: cmp.Or(mode, volume.RetentionAuto),
+		accounts: map[volume.Key]*account{}, newFiles: map[volume.InodeID]struct{}{},
+	}
 }
 
 // RecordRead counts a read that is ordered in the log, or would be without a retained lease. chain starts with
@@ -128,18 +132,23 @@ type Write struct {
 	Session volume.SessionID
 	// OtherHolders are the regions, except the policy's, that must confirm the change.
 	OtherHolders volume.RegionSet
+	// OverlapsNextCommit is set for a create whose open does not wait for the confirmation, so that only its close does.
+	OverlapsNextCommit bool
 }
 
 // RecordWrite charges the leases that cover write with the delay that this region adds, or would add, if its replica is lag behind the others.
 func (policy *Policy) RecordWrite(write Write, lag time.Duration, now time.Time) {
-	readDelay := policy.Topology.GetCommitDelay(policy.region)
+	readDelay, commitCount := policy.Topology.GetCommitDelay(policy.region), 1
+	if write.OverlapsNextCommit {
+		commitCount++
+	}
 	for key := range lease.GetRetainableKeys(write.Chain) {
 		switch current := policy.accounts[key]; {
 		case current == nil || readDelay == 0:
 		case write.Region == policy.region:
 			current.ownWriteTime = now
 		default:
-			delay := policy.Topology.GetAddedDelay(write.Region, policy.region, write.OtherHolders) + lag
+			delay := policy.Topology.GetAddedDelay(write.Region, policy.region, write.OtherHolders, commitCount) + lag
 			delay = current.getUnchargedDelay(write.Session, max(delay, time.Duration(float64(minWriteCost)*float64(readDelay))), now)
 			current.add(-trips(delay)/trips(readDelay), now)
 			current.isExhausted = current.balance == 0

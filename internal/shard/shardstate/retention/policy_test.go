@@ -48,13 +48,13 @@ func TestAddedDelayFollowsTheRoundTrips(t *testing.T) {
 		topology := newTopology(time.Millisecond, rotation)
 		for holder := range volume.AllRegions.All() {
 			for writer := range volume.AllRegions.All() {
-				actual := topology.GetAddedDelay((writer+rotation)%volume.RegionCount, (holder+rotation)%volume.RegionCount, 0)
+				actual := topology.GetAddedDelay((writer+rotation)%volume.RegionCount, (holder+rotation)%volume.RegionCount, 0, 1)
 				require.Equal(t, expected[holder][writer], actual.Milliseconds(), "holder %d, writer %d", holder, writer)
 			}
 		}
 	}
 	topology := newTopology(time.Millisecond, 0)
-	require.Zero(t, topology.GetAddedDelay(far, near, volume.RegionSet(0).With(near)), "the write waits as long already")
+	require.Zero(t, topology.GetAddedDelay(far, near, volume.RegionSet(0).With(near), 1), "the write waits as long already")
 }
 
 // replica applies the policy's decisions at once.

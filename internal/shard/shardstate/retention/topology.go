@@ -22,8 +22,9 @@ func (topology *Topology) GetCommitDelay(region volume.Region) time.Duration {
 }
 
 // GetAddedDelay returns the time by which holder delays a write of writer that also waits for otherHolders.
-func (topology *Topology) GetAddedDelay(writer, holder volume.Region, otherHolders volume.RegionSet) time.Duration {
-	without := topology.GetCommitDelay(writer)
+// The confirmation overlaps commitCount consecutive commits of the writer.
+func (topology *Topology) GetAddedDelay(writer, holder volume.Region, otherHolders volume.RegionSet, commitCount int) time.Duration {
+	without := time.Duration(commitCount) * topology.GetCommitDelay(writer)
 	for other := range otherHolders.All() {
 		without = max(without, topology.getConfirmationDelay(writer, other))
 	}

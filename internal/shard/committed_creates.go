@@ -1,0 +1,32 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+)
+
+// acceptCommittedCreate lets open return before other regions have confirmed its create, so that this overlaps the commit of the data.
+// The acceptance still waits for this region's clients and for all earlier entries. The response, and so close, waits for everything.
+func (reply *responseBuilder) acceptCommittedCreate(entry *appliedEntry) {
+	replica, current := reply.replica, reply.call
+	if !current.AllowsAcceptance || !current.hasFirstLease || entry.GetOperation().AcceptanceIndex != 0 || len(entry.Created) == 0 ||
+		!replica.state.Version.HasUnsavedFiles() {
+		return
+	}
+	isDeferred := func(requirement lease.Requirement) bool {
+		return requirement.Region != replica.Region && requirement.Index == entry.index
+	}
+	isAwaited := func(requirement lease.Requirement) bool {
+		return isDeferred(requirement) && !replica.release.isMet(requirement, lease.Exemption{}, replica.getLogView())
+	}
+	if !slices.ContainsFunc(reply.condition, isAwaited) {
+		return
+	}
+	acceptance := &metapb.Acceptance{Id: current.Id, Attributes: entry.Created[0].CloneVT()}
+	replica.awaitRelease(slices.DeleteFunc(slices.Clone(reply.condition), isDeferred), current, func() {
+		replica.Metrics.overlappedCreates.Inc()
+		current.attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Acceptance{Acceptance: acceptance}})
+	})
+}
