@@ -39,6 +39,7 @@ func (server *server) runMaintenance(ctx context.Context) {
 		oldestStartTime := server.getOldestQueryTime()
 		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime)
 		recordCount += fileSystem.files.settleFiles(fileSystem.isSettled)
+		recordCount += server.retireIdleWorkers(now)
 		renewer.renewFiles(ctx)
 		if fileSystem.splitAppends.count.Load() > 0 {
 			renewer.goroutines.Go(fileSystem.finishEndedAppends)

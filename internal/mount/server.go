@@ -1,17 +1,13 @@
 package mount
 
 import (
-	"errors"
-	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/fusedev"
@@ -21,10 +17,6 @@ import (
 )
 
 const (
-	// maxReaderCount bounds the workers that wait for a request.
-	maxReaderCount = 4
-	// workerIdleTimeout is the time after which a parked worker frees its buffers.
-	workerIdleTimeout = 5 * time.Second
 	// maxBackgroundCount bounds read-ahead and RELEASE requests. A small limit would delay unlocks behind read-ahead.
 	maxBackgroundCount = 1024
 	// bufferSize holds the largest request or reply.
@@ -34,8 +26,8 @@ const (
 // server reads requests from the device and passes them to go-fuse's protocol layer.
 //
 // It replaces fuse.Server, which cannot take over an initialized connection and
-// does not say when a reply has been written. Each worker reads a request,
-// makes sure that another worker is reading, and answers on its own goroutine.
+// does not say when a reply has been written. A [worker] answers each
+// request on the goroutine that has read it.
 type server struct {
 	device     *fusedev.Device
 	writer     *fusedev.ReplyWriter
@@ -51,23 +43,15 @@ type server struct {
 	// isExiting is set before the daemon ends its session.
 	isExiting atomic.Bool
 
-	mu          sync.Mutex
-	workers     map[*worker]struct{}
-	parked      []*worker // The most recently parked is last, and is woken first.
-	readerCount int
+	mu      sync.Mutex
+	workers map[*worker]struct{}
+	parked  []*worker // The most recently parked is last, and is woken first.
+	// hasReader is set while a worker reads the device.
+	hasReader bool
+	// standby is nil, or a runnable worker that will become the reader unless another one has.
+	standby *worker
 	// freePrefixIndexes holds the request prefixes of workers that have exited.
 	freePrefixIndexes []int
-}
-
-type worker struct {
-	handler
-	protocol *fuse.ProtocolServer
-	// memory holds input and output. It is mapped, so only the pages that requests touch are resident.
-	memory, input, output []byte
-	prefixIndex           int
-	wakeup                chan struct{}
-	// call is the request in progress, or nil.
-	call atomic.Pointer[interruptibleCall]
 }
 
 func newServer(device *fusedev.Device, timer *fusedev.ExpiryTimer, fileSystem *fileSystem) *server {
@@ -96,134 +80,6 @@ func newServer(device *fusedev.Device, timer *fusedev.ExpiryTimer, fileSystem *f
 		disconnect:   sync.OnceFunc(func() { close(disconnected) }),
 		workers:      make(map[*worker]struct{}),
 	}
-}
-
-// start resumes the requests that the previous daemon left unanswered, and begins to read.
-func (server *server) start() error {
-	server.mu.Lock()
-	defer server.mu.Unlock()
-	prefixes := server.fileSystem.table.GetRequestPrefixes()
-	for index := range prefixes {
-		if !prefixes[index].IsResumable() {
-			server.freePrefixIndexes = append(server.freePrefixIndexes, index)
-		} else if err := server.addWorkerLocked(index, true); err != nil {
-			return err
-		}
-	}
-	return server.addReaderLocked()
-}
-
-func (server *server) addReaderLocked() error {
-	if count := len(server.parked); count > 0 {
-		server.parked[count-1].wakeup <- struct{}{}
-		server.parked = server.parked[:count-1]
-		server.readerCount++
-		return nil
-	}
-	if len(server.workers) == supervisor.MaxRequestCount {
-		return nil
-	}
-	prefixIndex, err := supervisor.AllocateIndex(&server.freePrefixIndexes, server.fileSystem.table.AddRequestPrefix)
-	if err != nil {
-		return fmt.Errorf("allocate a request prefix: %w", err)
-	}
-	return server.addWorkerLocked(prefixIndex, false)
-}
-
-// addWorkerLocked starts a worker. With hasRequest, it first serves the request in its prefix.
-func (server *server) addWorkerLocked(prefixIndex int, hasRequest bool) error {
-	memory, err := unix.Mmap(-1, 0, 2*bufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		server.freePrefixIndexes = append(server.freePrefixIndexes, prefixIndex)
-		return fmt.Errorf("map request buffers: %w", err)
-	}
-	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // Fails only on kernels without huge pages.
-	added := &worker{
-		handler:     handler{RawFileSystem: fuse.NewDefaultRawFileSystem(), fileSystem: server.fileSystem},
-		memory:      memory,
-		input:       memory[:bufferSize],
-		output:      memory[bufferSize:],
-		prefixIndex: prefixIndex,
-		wakeup:      make(chan struct{}, 1),
-	}
-	added.prefix = &server.fileSystem.table.GetRequestPrefixes()[prefixIndex]
-	server.workers[added] = struct{}{}
-	server.readerCount++
-	go server.runWorker(added, hasRequest)
-	return nil
-}
-
-func (server *server) runWorker(worker *worker, hasRequest bool) {
-	worker.protocol = fuse.NewProtocolServer(&worker.handler, &server.options)
-	prefix := worker.prefix.GetBytes()
-	readRequest := server.device.NewReader(prefix, worker.input[len(prefix):])
-	for ; ; hasRequest = false {
-		size, err := int(worker.prefix.Header.Length), error(nil)
-		if !hasRequest {
-			size, err = readRequest()
-		}
-		switch {
-		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT):
-			continue
-		case err != nil:
-			if !errors.Is(err, unix.ENODEV) {
-				server.fileSystem.logger.Error("cannot read from the FUSE device", "error", err)
-			}
-			server.disconnect()
-			return
-		}
-		copy(worker.input, prefix)
-		header := (*fuse.InHeader)(unsafe.Pointer(&worker.input[0]))
-		if !fusedev.GetOperation(header.Opcode).CanBlock() {
-			server.serveRequest(worker, header, size)
-			continue
-		}
-		server.stopReading()
-		server.serveRequest(worker, header, size)
-		if !server.resumeReading(worker) {
-			_ = unix.Munmap(worker.memory) // Fails only for an invalid range.
-			return
-		}
-	}
-}
-
-func (server *server) stopReading() {
-	server.mu.Lock()
-	defer server.mu.Unlock()
-	if server.readerCount--; server.readerCount > 0 {
-		return
-	}
-	if err := server.addReaderLocked(); err != nil {
-		server.fileSystem.logger.Error("cannot add a worker", "error", err)
-	}
-}
-
-// resumeReading parks the worker while there are enough readers, and reports false if it must exit.
-func (server *server) resumeReading(worker *worker) bool {
-	server.mu.Lock()
-	if server.readerCount < maxReaderCount {
-		server.readerCount++
-		server.mu.Unlock()
-		return true
-	}
-	server.parked = append(server.parked, worker)
-	server.mu.Unlock()
-	select {
-	case <-worker.wakeup:
-		return true
-	case <-time.After(workerIdleTimeout):
-	}
-	server.mu.Lock()
-	defer server.mu.Unlock()
-	index := slices.Index(server.parked, worker)
-	if index < 0 {
-		<-worker.wakeup
-		return true
-	}
-	server.parked = slices.Delete(server.parked, index, index+1)
-	delete(server.workers, worker)
-	server.freePrefixIndexes = append(server.freePrefixIndexes, worker.prefixIndex)
-	return false
 }
 
 func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size int) {
