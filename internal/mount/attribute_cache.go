@@ -47,7 +47,11 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	}
 	// A stat must reach commitForStat while the file has buffered data, and a path walk must reach waitForBarriers.
 	needsRequests := attributes.HasBufferedData || cache.barriers[inode] != nil
-	if isUnchanged && !state.isPending && !isForced && !isRemoving && !needsRequests && isLeasedAs(inode, attributes) {
+	// The open that created a file goes on to check its permissions. The commit of its data would have to revoke
+	// that timeout, and since the reply may then count as discarded, the next reader would have to raise the size.
+	isAboutToChange := node.followsCreate && reply.opcode == fusedev.OpcodeGetAttr
+	node.followsCreate = reply.opcode == fusedev.OpcodeCreate
+	if isUnchanged && !state.isPending && !isForced && !isRemoving && !needsRequests && !isAboutToChange && isLeasedAs(inode, attributes) {
 		timeout = cache.grantTimeoutLocked(reply, getInodeKey(inode), attributes.ValidUntil, now)
 	}
 	if timeout > 0 {

@@ -24,6 +24,8 @@ type node struct {
 	contentChangeTime time.Time
 	// names holds the names of the inode that may have a timeout.
 	names []client.Name
+	// followsCreate is set if the last reply with attributes was that of a CREATE.
+	followsCreate bool
 	// isForgotten is set if the last news of the inode was a FORGET.
 	isForgotten bool
 	permissions permissionState
