@@ -26,6 +26,9 @@ func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) 
 
 // readCaller reports false for a caller that no permission restricts. A hidden one has only its user and primary group, even as user 0.
 func (handler *handler) readCaller(header *fuse.InHeader, names ...client.Name) (_ client.Caller, isRestricted bool) {
+	if header.Uid == 0 && handler.caller.IsKnownToHold(overridingCapabilities) {
+		return client.Caller{}, false
+	}
 	caller := client.Caller{UID: header.Uid, Groups: append(handler.getVolumeGroups(), header.Gid)}
 	if capabilities, _ := handler.caller.GetStatus().GetCapabilities(); capabilities&overridingCapabilities == 0 {
 		return caller, true

@@ -9,7 +9,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // permissionOnlySyscalls return no attributes, so their GETATTR of a directory is a permission check.
@@ -36,7 +35,7 @@ func (handler *handler) isCheckingPermissions() bool {
 	// This also waits until the thread sleeps. The stack of a running thread is unreliable.
 	call := handler.caller.GetSystemCall()
 	return call.IsKnown &&
-		(slices.Contains(permissionOnlySyscalls, call.Number) || isPermissionStack(threadinfo.ReadStack(handler.caller.ThreadID)))
+		(slices.Contains(permissionOnlySyscalls, call.Number) || isPermissionStack(handler.caller.ReadStack()))
 }
 
 // isPermissionStack interprets /proc/PID/stack, which needs CAP_SYS_ADMIN. The kernel calls both functions through pointers, so neither is inlined.

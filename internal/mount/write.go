@@ -56,7 +56,7 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 	case isWriteBack:
 		err = handler.writeBack(file, handle, input.Offset, data)
 	default:
-		call := readWriteCall(input.Pid)
+		call := readWriteCall(&handler.caller)
 		err = handler.joinAndWrite(file, handle, writeRequest{
 			offset: input.Offset,
 			data:   data,
@@ -84,9 +84,9 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 }
 
 // readWriteCall waits until the caller of a WRITE other than a write-back sleeps. Without FUSE_ASYNC_DIO it does so in the call that caused it.
-func readWriteCall(threadID uint32) threadinfo.SystemCall {
-	call, isRunning := threadinfo.PeekSystemCall(threadID)
-	for ; isRunning; call, isRunning = threadinfo.PeekSystemCall(threadID) {
+func readWriteCall(caller *threadinfo.Caller) threadinfo.SystemCall {
+	call, isRunning := caller.PeekSystemCall()
+	for ; isRunning; call, isRunning = caller.PeekSystemCall() {
 		time.Sleep(firstRetryDelay)
 	}
 	return call

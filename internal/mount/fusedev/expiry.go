@@ -44,6 +44,7 @@ type aioEvent struct {
 //
 // An AIO poll on a timerfd completes in the timer's interrupt, and writes its event into a ring that is mapped
 // into the process. One poll is pending at a time, so it takes the next event of the ring. No thread wakes up.
+// None of the calls on the ring sleeps, so they bypass the scheduler, like those of [Device].
 type ExpiryTimer struct {
 	period     time.Duration
 	descriptor int
@@ -124,7 +125,7 @@ func (timer *ExpiryTimer) acquireFlag() (expiryFlag, error) {
 func (timer *ExpiryTimer) consumeEventLocked() error {
 	var event aioEvent
 	for errno := unix.EINTR; errno != 0; {
-		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, uintptr(unsafe.Pointer(timer.ring)), 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+		_, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, uintptr(unsafe.Pointer(timer.ring)), 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
 		if errno != 0 && errno != unix.EINTR {
 			return fmt.Errorf("io_getevents: %w", errno)
 		}
@@ -142,7 +143,7 @@ func (timer *ExpiryTimer) startPollLocked() error {
 		return fmt.Errorf("timerfd_settime: %w", err)
 	}
 	request := &aioRequest{data: math.MaxInt32<<32 | math.MaxInt32, command: aioCommandPoll, descriptor: uint32(timer.descriptor), pollEvents: unix.POLLIN}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, uintptr(unsafe.Pointer(timer.ring)), 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, uintptr(unsafe.Pointer(timer.ring)), 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
 		return fmt.Errorf("io_submit: %w", errno)
 	}
 	timer.isPolling = true

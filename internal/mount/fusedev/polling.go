@@ -56,6 +56,9 @@ func (poller *requestPoller) pollRequest(tryRead func() bool) bool {
 	}
 	if poller.wakeTime.IsZero() {
 		poller.wakeTime = now
+	} else if now.Sub(poller.wakeTime) > 2*maxAwakeTime {
+		// Requests arrive faster than they are served, so the reader may not sleep for long.
+		wakeMonitorThread()
 	}
 	poller.requestCount++
 	if elapsed := now.Sub(poller.windowStart); elapsed >= loadWindow {

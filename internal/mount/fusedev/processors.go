@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,6 +20,8 @@ const (
 	highLoad    = 0.8
 	lowLoad     = 0.5
 	lowLoadTime = time.Second
+	// monitoredLoad is the load from which requests may leave no idle time, in which the runtime would read the network.
+	monitoredLoad = 0.25
 )
 
 // ProcessorScaler runs the daemon on one processor until that is nearly saturated. With several,
@@ -48,12 +51,16 @@ func NewProcessorScaler(device *Device) *ProcessorScaler {
 	return scaler
 }
 
-// getProcessCPUTime also wakes the runtime's monitor thread, which polls the network while requests leave no idle time.
 func getProcessCPUTime() time.Duration {
 	var reading unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &reading) // Fails only for an unknown clock.
+	// Fails only for an unknown clock.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&reading)), 0)
 	return time.Duration(reading.Nano())
 }
+
+// wakeMonitorThread makes an ordinary system call. The runtime's monitor thread, which otherwise sleeps until the next timer,
+// then polls the network and preempts goroutines until the process is idle again.
+func wakeMonitorThread() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
 func (scaler *ProcessorScaler) start(now time.Time) {
 	scaler.setProcessorCount(1)
@@ -72,6 +79,9 @@ func (scaler *ProcessorScaler) Adjust(now time.Time) {
 	cpuTime := scaler.getCPUTime()
 	load := float64(cpuTime-scaler.cpuTime) / float64(now.Sub(*start))
 	scaler.cpuTime = cpuTime
+	if load > monitoredLoad {
+		wakeMonitorThread()
+	}
 	if load > lowLoad {
 		scaler.busyTime = now
 	}

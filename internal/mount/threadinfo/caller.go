@@ -1,9 +1,12 @@
 package threadinfo
 
+import "golang.org/x/sys/unix"
+
 // Caller is the thread that waits for one request. It reads each part of the thread's state at its first use, and at most once.
 // Only a thread itself changes its credentials and its call, so both stay current until the reply.
 // Signals and the scheduler state do change: poll them with [ReadStatus] and [ReadSchedulingState].
 //
+// The thread must wait for the reply while its Caller is in use; see [readCallerFile].
 // A Caller belongs to the goroutine that serves the request. The zero value is a thread outside the daemon's PID namespace.
 type Caller struct {
 	ThreadID uint32
@@ -26,12 +29,28 @@ func (lazy *lazyValue[Value]) getValue(threadID uint32, read func(threadID uint3
 }
 
 // GetStatus returns the credentials of the thread, or an empty status if /proc does not show it.
-func (caller *Caller) GetStatus() Status { return caller.status.getValue(caller.ThreadID, ReadStatus) }
-
-// GetSystemCall waits until the thread sleeps, and returns its call.
-func (caller *Caller) GetSystemCall() SystemCall {
-	return caller.call.getValue(caller.ThreadID, ReadSystemCall)
+func (caller *Caller) GetStatus() Status {
+	return caller.status.getValue(caller.ThreadID, func(threadID uint32) Status { return Status(readCallerFile(threadID, statusFile)) })
 }
+
+// GetSystemCall waits up to 1 s until the thread sleeps, and returns its call.
+func (caller *Caller) GetSystemCall() SystemCall {
+	return caller.call.getValue(caller.ThreadID, func(uint32) SystemCall { return waitForSystemCall(caller.PeekSystemCall) })
+}
+
+// PeekSystemCall returns the call in which the thread sleeps. It reads it anew each time.
+func (caller *Caller) PeekSystemCall() (call SystemCall, isRunning bool) {
+	content := readCallerFile(caller.ThreadID, systemCallFile)
+	if content == runningContent {
+		// The request has often woken the daemon on the thread's own processor, just before the thread would have slept.
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		content = readCallerFile(caller.ThreadID, systemCallFile)
+	}
+	return ParseSystemCall(content), content == runningContent
+}
+
+// ReadStack is the function [ReadStack] for the thread.
+func (caller *Caller) ReadStack() string { return readCallerFile(caller.ThreadID, stackFile) }
 
 // GetUserMap returns the mapping from the daemon's user IDs to those of the thread.
 func (caller *Caller) GetUserMap() IDMap {
@@ -53,4 +72,10 @@ func (caller *Caller) HasOwnIDMaps() bool {
 func (caller *Caller) HasCapability(capability uint) bool {
 	capabilities, _ := caller.GetStatus().GetCapabilities()
 	return capabilities&(1<<capability) != 0 && caller.HasOwnIDMaps()
+}
+
+// IsKnownToHold reports whether the thread is in the daemon's user namespace, and holds every one of the set capabilities there.
+// It is a shortcut that reads no file. After false, only the status and the ID maps can tell.
+func (caller *Caller) IsKnownToHold(capabilities uint64) bool {
+	return readCapabilities(caller.ThreadID)&capabilities == capabilities && isInOwnUserNamespace(caller.ThreadID)
 }

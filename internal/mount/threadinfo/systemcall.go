@@ -19,6 +19,9 @@ var renameCalls = map[string][]int{"amd64": {82, 38, 302, 353}, "arm64": {38, 32
 // sleepPollInterval is the time between two checks of whether a thread has gone to sleep.
 const sleepPollInterval = 50 * time.Microsecond
 
+// runningContent is /proc/PID/syscall of a thread that does not sleep.
+const runningContent = "running\n"
+
 // SystemCall is the call in which a thread waits for a reply.
 type SystemCall struct {
 	// IsKnown is false if the daemon cannot see or may not trace the thread.
@@ -31,9 +34,13 @@ type SystemCall struct {
 
 // ReadSystemCall waits up to 1 s until a thread sleeps, and returns its call.
 func ReadSystemCall(threadID uint32) SystemCall {
+	return waitForSystemCall(func() (SystemCall, bool) { return PeekSystemCall(threadID) })
+}
+
+func waitForSystemCall(peek func() (call SystemCall, isRunning bool)) SystemCall {
 	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(sleepPollInterval) {
 		// The thread may not have gone to sleep yet.
-		if call, isRunning := PeekSystemCall(threadID); !isRunning {
+		if call, isRunning := peek(); !isRunning {
 			return call
 		}
 	}
@@ -43,7 +50,7 @@ func ReadSystemCall(threadID uint32) SystemCall {
 // PeekSystemCall returns the call in which a thread sleeps.
 func PeekSystemCall(threadID uint32) (call SystemCall, isRunning bool) {
 	content := readThreadFile(threadID, "syscall")
-	return ParseSystemCall(content), content == "running\n"
+	return ParseSystemCall(content), content == runningContent
 }
 
 // ParseSystemCall decodes the content of /proc/PID/syscall.
