@@ -138,6 +138,9 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 	}
 	worker.resolveCaller(header)
 	worker.noteLockedInodes(header, worker.input[:size])
+	if replySize := worker.serveFrequentRequest(header, size); replySize > 0 {
+		return replySize
+	}
 	replySize, status := worker.protocol.HandleRequest([][]byte{worker.input[:size]}, [][]byte{worker.output})
 	if !status.Ok() {
 		return worker.encodeStatus(header.Unique, status)
