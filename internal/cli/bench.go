@@ -48,7 +48,18 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
   publisher    a mix of cached code, image reads, uploads, a spool, locked sessions and fsyncs
   programs     the calls of WordPress, PHP, Maildir, tar and rsync, in directories of one region
   programs-shared  the same, from all regions in one directory per program
-  namespace    saves, and cold reads of the trees that kivo populate has made`,
+  namespace    saves, and cold reads of the trees that kivo populate has made
+
+The latency cases have one client per region by default, and evenly spaced requests:
+
+  private-writes      save, overwrite, append and close, write and fsync, in the client's directory
+  private-log         append without a sync, and read the record
+  shared-single-save  save in a directory that all regions use
+  shared-gallery      list that directory, read its new files, check a name and save
+  shared-lock         update a locked file of the client there
+  published-tree      publish trees by rename, scan the other regions' at once, remove old ones
+  published-link      the same by symbolic link
+  reads-amid-saves    110 saves and 50 reads per second in one directory; 4 clients, random arrivals`,
 		Example: `  kivo bench save --rate 200
   kivo bench spool --api --clients 100 --rotate 1s
   kivo bench publisher --config client.yaml --region east --mount-each /mnt --clients 40 --processes 40 --churn 3m \
@@ -70,8 +81,9 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
 	flags.StringVar(&options.mountExecutable, "mount-executable", "", "kivo `binary` of the mounts of --mount-each (default: this one)")
 	flags.StringVar(&options.roundTrips, "rtt", netsim.DefaultRoundTrips().String(), "round-trip times for the floors, with --mount or --region")
 	flags.StringSliceVar(&options.MetricsURLs, "metrics", nil, "`URLs` of the nodes' metrics, to count server requests; name each node on one host only")
-	flags.Float64Var(&options.Rate, "rate", 0, "requests per second from each region on this host (default 100; bulk 0.5)")
-	flags.IntVar(&options.ClientCount, "clients", 4, "clients in each region on this host")
+	flags.Float64Var(&options.Rate, "rate", 0, "requests per second from each region on this host (default: the workload's, at most 160)")
+	flags.IntVar(&options.ClientCount, "clients", 0, "clients in each region on this host (default 4; latency cases 1)")
+	flags.IntVar(&options.DirectoryCount, "directories", 0, "directories of each client in save (default 8), or of each published tree (default 9)")
 	flags.IntVar(&options.ProcessCount, "processes", 1, "processes that share each region's clients")
 	flags.IntVar(&options.Concurrency, "concurrency", 256, "limit of requests in progress per client")
 	flags.DurationVar(&options.Warmup, "warmup", 5*time.Second, "unmeasured time before the measurement")
@@ -123,11 +135,7 @@ func (options *benchOptions) runBenchmark(command *cobra.Command) error {
 	if err := errors.Join(hostErr, err); err != nil {
 		return err
 	}
-	if !command.Flags().Changed("rate") {
-		if options.Rate = 100; options.Workload == "bulk" {
-			options.Rate = 0.5
-		}
-	}
+	options.applyDefaults(command)
 	options.Host, options.RunID = cmp.Or(options.Host, host), cmp.Or(options.RunID, generateRunID())
 	options.Seed, options.FileSize = cmp.Or(options.Seed, rand.Uint64()), int64(options.fileSize)
 	options.MountCommand = append([]string{cmp.Or(options.mountExecutable, executable), "mount"}, devcluster.GetMountFlags()...)
@@ -139,6 +147,20 @@ func (options *benchOptions) runBenchmark(command *cobra.Command) error {
 		return err
 	}
 	return errors.Join(printReport(command, result, options.isJSON), result.Err())
+}
+
+// applyDefaults sets the flags that were not given and whose defaults depend on the workload.
+func (options *benchOptions) applyDefaults(command *cobra.Command) {
+	defaults, flags := bench.GetDefaults(options.Workload), command.Flags()
+	if !flags.Changed("rate") {
+		options.Rate = defaults.Rate
+	}
+	if !flags.Changed("clients") {
+		options.ClientCount = max(defaults.ClientCount, options.ProcessCount)
+	}
+	if !flags.Changed("directories") {
+		options.DirectoryCount = defaults.DirectoryCount
+	}
 }
 
 func (options *benchOptions) parseStartTime(command *cobra.Command) error {

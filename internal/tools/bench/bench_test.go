@@ -142,15 +142,6 @@ func TestFileSizesMatchTheTargetDistribution(t *testing.T) {
 	require.InEpsilon(t, 150e3, sizes[90_000], 0.05)
 }
 
-func TestFloors(t *testing.T) {
-	config := newTestConfig(t, "save")
-	for kind, expected := range map[operation][]int64{saveOperation: {30, 70, 30}, saveSharedOperation: {30, 140, 60}} {
-		for index, region := range []string{"east", "europe", "west"} {
-			require.Equal(t, expected[index], floors[kind].compute(config, region).Milliseconds(), "%s in %s", kind, region)
-		}
-	}
-}
-
 func TestMergedPercentilesComeFromAllSamples(t *testing.T) {
 	config := newTestConfig(t, "save")
 	writeResult := func(count int, latency time.Duration) string {

@@ -21,6 +21,7 @@ const (
 	MaxFileSize        = 1 << 40
 	MaxRate            = 10_000_000
 	MaxCachedFileCount = 1_000_000
+	MaxDirectoryCount  = 10_000
 	MaxSpoolCount      = 1000
 	MaxHeldLockCount   = 1000
 )
@@ -63,6 +64,8 @@ type Config struct {
 	SpoolCount, UploadDirectoryCount int
 	// KeepsListing makes a consumer list its spool again only after it has lost a claim.
 	KeepsListing bool
+	// DirectoryCount is the number of directories of each client in the save workload, and of each tree that is published. 0 counts as 1.
+	DirectoryCount int
 	// MountDirectory, if set, gives each client process a mount of its own below it, from the ConfigPath of its target.
 	MountDirectory string
 	// MountCommand is "kivo mount", without the flags that differ between mounts.
@@ -101,6 +104,8 @@ func (c *Config) Validate() error {
 	require(c.FileSize >= 0 && c.FileSize <= MaxFileSize, "file size is %d: expected at most %d", c.FileSize, MaxFileSize)
 	require(c.DeleteShare >= 0 && c.DeleteShare <= 1, "delete share is %v: expected 0 to 1", c.DeleteShare)
 	require(c.CachedFileCount >= 0 && c.CachedFileCount <= MaxCachedFileCount, "%d cached files: expected 0 to %d", c.CachedFileCount, MaxCachedFileCount)
+	require(c.DirectoryCount >= 0 && c.DirectoryCount <= MaxDirectoryCount,
+		"%d directories: expected 0 to %d", c.DirectoryCount, MaxDirectoryCount)
 	require(c.SpoolCount > 0 && c.SpoolCount <= MaxSpoolCount, "%d spools: expected 1 to %d", c.SpoolCount, MaxSpoolCount)
 	require(c.UploadDirectoryCount > 0 && c.UploadDirectoryCount <= c.SpoolCount,
 		"%d upload directories: expected 1 to the spool count, %d", c.UploadDirectoryCount, c.SpoolCount)

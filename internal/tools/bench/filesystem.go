@@ -35,6 +35,8 @@ type fileSystem interface {
 	MkdirAll(name string) error
 	Rename(oldName, newName string) error
 	Link(oldName, newName string) error
+	Symlink(target, name string) error
+	Readlink(name string) (string, error)
 	Remove(name string) error
 	Chmod(name string, mode fs.FileMode) error
 	SetTimes(name string, value time.Time) error
@@ -79,6 +81,12 @@ func (m mountFileSystem) Rename(oldName, newName string) error {
 func (m mountFileSystem) Link(oldName, newName string) error {
 	return os.Link(m.getPath(oldName), m.getPath(newName))
 }
+
+func (m mountFileSystem) Symlink(target, name string) error {
+	return os.Symlink(target, m.getPath(name))
+}
+
+func (m mountFileSystem) Readlink(name string) (string, error) { return os.Readlink(m.getPath(name)) }
 
 func (m mountFileSystem) Chmod(name string, mode fs.FileMode) error {
 	return os.Chmod(m.getPath(name), mode)
@@ -134,6 +142,12 @@ func (a *apiFileSystem) Rename(oldName, newName string) error {
 func (a *apiFileSystem) Link(oldName, newName string) error {
 	return a.session.Link(a.ctx, oldName, newName)
 }
+
+func (a *apiFileSystem) Symlink(target, name string) error {
+	return a.session.Symlink(a.ctx, target, name)
+}
+
+func (a *apiFileSystem) Readlink(name string) (string, error) { return a.session.Readlink(a.ctx, name) }
 
 func (a *apiFileSystem) Chmod(name string, mode fs.FileMode) error {
 	return a.session.Chmod(a.ctx, name, mode)

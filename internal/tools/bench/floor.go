@@ -45,24 +45,39 @@ func (n Network) findHub() string {
 	})
 }
 
+// getSharedCommitDelay returns the time until every region has confirmed an entry of region, which travels through the hub.
+func (n Network) getSharedCommitDelay(region string) (delay time.Duration) {
+	hub := n.findHub()
+	for _, holder := range n.listRegions() {
+		delay = max(delay, (n[region][hub]+n[hub][holder]+n[holder][region])/2)
+	}
+	return delay
+}
+
 // floor counts the cross-region round trips that an operation cannot avoid.
 type floor struct {
 	// commitCount commits each cost the round trip to the nearest other region.
 	commitCount int
-	// sharedLookupCount lookups in a directory that the hub owns each cost the round trip to the hub.
-	sharedLookupCount int
-	// isCreate adds a commit under O_EXCL.
+	// isShared is set in a directory that all regions use. They hold read leases there, and so confirm each commit.
+	isShared bool
+	// isCreate adds a commit under O_EXCL. In a shared directory the create and the data always commit in turn.
 	isCreate bool
 }
 
 func (f floor) compute(config *Config, region string) time.Duration {
-	if f.isCreate && config.IsExclusive {
-		f.commitCount++
+	commitDelay := slices.Min(slices.Collect(maps.Values(config.Network[region])))
+	confirmationDelay := commitDelay
+	// Only the kernel must look a name up first, which is what makes a region hold the directory.
+	isShared := f.isShared && (config.Targets[0].MountPath != "" || config.MountDirectory != "")
+	if isShared {
+		confirmationDelay = config.Network.getSharedCommitDelay(region)
 	}
-	if config.Targets[0].MountPath == "" && config.MountDirectory == "" {
-		f.sharedLookupCount = 0 // Only the kernel must look a name up first.
+	delay := time.Duration(f.commitCount) * confirmationDelay
+	switch {
+	case f.isCreate && config.IsExclusive:
+		return delay + confirmationDelay
+	case f.isCreate && isShared:
+		return max(delay, 2*commitDelay)
 	}
-	links := config.Network[region]
-	return time.Duration(f.commitCount)*slices.Min(slices.Collect(maps.Values(links))) +
-		time.Duration(f.sharedLookupCount)*links[config.Network.findHub()]
+	return delay
 }

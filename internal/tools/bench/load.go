@@ -32,11 +32,14 @@ type loadClient struct {
 	reporter *reporter
 	images   *imageList
 	// ownDirectory is written by this client alone.
-	ownDirectory string
-	idleFiles    chan *openFile
-	spool        spool
-	lastListing  keptListing
-	lockedFiles  []file
+	ownDirectory    string
+	saveDirectories []string
+	seen            seenNames
+	deployer        deployer
+	idleFiles       chan *openFile
+	spool           spool
+	lastListing     keptListing
+	lockedFiles     []file
 
 	window window
 	pool   workerPool
@@ -53,7 +56,8 @@ func newLoadClient(ctx context.Context, config *Config, name string, target Targ
 		idleFiles:    make(chan *openFile, config.Concurrency),
 		spool:        spool(xxh3.HashString(name) % uint64(config.SpoolCount)),
 	}
-	if err = volume.MkdirAll(client.getPath(client.ownDirectory)); err == nil {
+	client.saveDirectories = listSaveDirectories(config, client.ownDirectory)
+	if err = createDirectories(volume, config.getRoot(), client.saveDirectories); err == nil {
 		err = errors.Join(client.fillCache(), client.acquireHeldLocks())
 	}
 	if err != nil {
@@ -78,13 +82,10 @@ func (c *loadClient) offerLoad(ctx context.Context, window window, threads *thre
 	err := c.pool.run(ctx)
 	<-stopped
 	c.releaseHeldLocks()
-	for len(c.idleFiles) > 0 {
-		err = errors.Join(err, (<-c.idleFiles).Close())
-	}
-	return errors.Join(err, c.volume.Close())
+	return errors.Join(err, c.closeIdleFiles(), c.volume.Close())
 }
 
-// newArrivalSource returns a function that draws requests with Poisson arrivals, and nil once the window has ended.
+// newArrivalSource returns a function that draws requests at their arrival times, and nil once the window has ended.
 func (c *loadClient) newArrivalSource() func() *request {
 	window := c.window
 	random := rand.New(rand.NewPCG(c.config.Seed, xxh3.HashString(c.name)))
@@ -94,18 +95,23 @@ func (c *loadClient) newArrivalSource() func() *request {
 		rate *= float64(len(regions))
 	}
 	due := slices.MaxFunc([]time.Time{window.RunStart, time.Now()}, time.Time.Compare)
+	drawInterval := random.ExpFloat64
+	if workloads[c.config.Workload].isPaced {
+		// The variation keeps the regions from staying in phase.
+		drawInterval = func() float64 { return 0.75 + random.Float64()/2 }
+	}
 	sequence := -1
 	return func() *request {
 		for {
 			sequence++
-			if due = due.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second))); !due.Before(window.End) {
+			if due = due.Add(time.Duration(drawInterval() / rate * float64(time.Second))); !due.Before(window.End) {
 				return nil
 			}
 			if c.config.Rotation == 0 || regions[int(due.Sub(window.RunStart)/c.config.Rotation)%len(regions)] == c.target.Region {
 				break
 			}
 		}
-		next := &request{loadClient: c, due: due, id: c.name + "-" + strconv.Itoa(sequence)}
+		next := &request{loadClient: c, due: due, sequence: sequence, id: c.name + "-" + strconv.Itoa(sequence)}
 		next.random = rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
 		next.run = workloads[c.config.Workload].chooseRequest(random)
 		return next
@@ -115,9 +121,11 @@ func (c *loadClient) newArrivalSource() func() *request {
 // request is one arrival. It runs one or more operations in series.
 type request struct {
 	*loadClient
-	run    func(*request)
-	id     string
-	random *rand.Rand
+	run func(*request)
+	id  string
+	// sequence counts the arrivals of the client.
+	sequence int
+	random   *rand.Rand
 	// due is when the next operation should start: at the arrival, and then when the previous one ends.
 	due time.Time
 	// isMissed is set if the request never started. Its operations are recorded with the time that they had waited by then, and do not run.

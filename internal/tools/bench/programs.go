@@ -39,7 +39,7 @@ var programs = map[string]func(programRequest){
 
 // newProgramsWorkload gives each program a directory below the root of a region.
 func newProgramsWorkload(getRoot func(region string) string) workload {
-	created := workload{headline: wordPressOperation}
+	created := workload{headline: wordPressOperation, defaults: Defaults{Rate: 5}}
 	directories := []string{"mail/tmp", "mail/new", "mail/cur"}
 	for _, directory := range slices.Sorted(maps.Keys(programs)) {
 		directories = append(directories, directory)
@@ -152,9 +152,10 @@ func deliverMail(r programRequest) {
 }
 
 // appendLogLine opens and closes the log for one record, as PHP's error_log does.
-func appendLogLine(r programRequest) {
-	name := path.Join(r.root, "log")
-	if r.measure(logOperation, recordSize, func() error {
+func appendLogLine(r programRequest) { r.appendAndClose(logOperation, path.Join(r.root, "log")) }
+
+func (r *request) appendAndClose(kind operation, name string) {
+	if r.measure(kind, recordSize, func() error {
 		return useFile(r.volume, r.getPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, func(opened file) error {
 			_, err := opened.Write(encodeRecord(r.id))
 			return err

@@ -193,8 +193,12 @@ func updateSession(r *request) {
 	// Sessions belong to different users, so they are far less skewed than code and images.
 	count := sessionsPerClient * r.config.ClientCount
 	index := rand.NewZipf(r.random, 1.1, float64(count)/4, uint64(count-1)).Uint64()
-	updated := receipt{Kind: incrementedCounter, Name: fmt.Sprintf("%s/sessions/%s-%d", r.target.Region, r.config.Host, index)}
-	if r.measure(sessionOperation, sessionSize, func() error {
+	r.incrementCounter(sessionOperation, fmt.Sprintf("%s/sessions/%s-%d", r.target.Region, r.config.Host, index))
+}
+
+func (r *request) incrementCounter(kind operation, name string) {
+	updated := receipt{Kind: incrementedCounter, Name: name}
+	if r.measure(kind, sessionSize, func() error {
 		return useFile(r.volume, r.getPath(updated.Name), os.O_RDWR|os.O_CREATE, func(opened file) error {
 			if err := opened.Lock(true); err != nil {
 				return err

@@ -35,14 +35,14 @@ const (
 // floors holds the durable mutations. A save's floor leaves out the transfer time.
 var floors = map[operation]floor{
 	saveOperation:       {commitCount: 1, isCreate: true},
-	saveSharedOperation: {commitCount: 1, sharedLookupCount: 1, isCreate: true},
+	saveSharedOperation: {commitCount: 1, isShared: true, isCreate: true},
 	bulkOperation:       {commitCount: 1, isCreate: true},
 	fsyncOperation:      {commitCount: 1},
 	appendOperation:     {commitCount: 1},
-	deliverOperation:    {commitCount: 1, sharedLookupCount: 1},
-	claimOperation:      {commitCount: 1, sharedLookupCount: 1},
+	deliverOperation:    {commitCount: 1, isShared: true},
+	claimOperation:      {commitCount: 1, isShared: true},
 	deleteOperation:     {commitCount: 1},
-	sessionOperation:    {commitCount: 2},
+	sessionOperation:    {commitCount: 1},
 	wordPressOperation:  {commitCount: imageSizeCount},
 	phpSessionOperation: {commitCount: 1},
 	tempnamOperation:    {commitCount: 4},
@@ -50,6 +50,11 @@ var floors = map[operation]floor{
 	logOperation:        {commitCount: 1},
 	untarOperation:      {commitCount: 2},
 	rsyncOperation:      {commitCount: 5},
+
+	overwriteOperation:      {commitCount: 1},
+	appendAndCloseOperation: {commitCount: 1},
+	lockedUpdateOperation:   {commitCount: 1},
+	checkAndSaveOperation:   {commitCount: 1, isShared: true, isCreate: true},
 }
 
 const (
@@ -81,20 +86,36 @@ type workload struct {
 	requests []weightedRequest
 	// prepare creates the files that the requests of region expect.
 	prepare func(volume fileSystem, root, region string) error
+	// isPaced spaces the arrivals about evenly, instead of as a Poisson process.
+	isPaced bool
+	// defaults has a 0 where the workload takes the common value.
+	defaults Defaults
 }
 
+// serializedDefaults suit calls that Linux runs one at a time on a mount: creates in one directory, and renames between directories.
+var serializedDefaults = Defaults{Rate: 2}
+
 var workloads = map[string]workload{
-	"save":        {headline: saveOperation, requests: []weightedRequest{{1, saveOwnFile}}},
-	"save-shared": {headline: saveSharedOperation, requests: []weightedRequest{{1, func(r *request) { saveUpload(r) }}}},
-	"bulk":        {headline: bulkOperation, requests: []weightedRequest{{1, saveBulkFile}}},
+	"save":        {headline: saveOperation, requests: []weightedRequest{{1, saveOwnFile}}, defaults: Defaults{DirectoryCount: 8}},
+	"save-shared": {headline: saveSharedOperation, requests: []weightedRequest{{1, saveSharedFile}}, defaults: serializedDefaults},
+	"bulk":        {headline: bulkOperation, requests: []weightedRequest{{1, saveBulkFile}}, defaults: Defaults{Rate: 0.5}},
 	"fsync":       {headline: fsyncOperation, requests: []weightedRequest{{1, syncBlock}}},
 	"append":      {headline: appendOperation, requests: []weightedRequest{{1, appendRecord}}},
-	"spool":       {headline: deliverOperation, requests: []weightedRequest{{1, runSpoolCycle}}},
+	"spool":       {headline: deliverOperation, requests: []weightedRequest{{1, runSpoolCycle}}, defaults: serializedDefaults},
 	"publisher":   publisherWorkload,
 	"namespace":   namespaceWorkload,
 
 	"programs":        newProgramsWorkload(func(region string) string { return region + "/programs" }),
 	"programs-shared": newProgramsWorkload(func(string) string { return "shared/programs" }),
+
+	"private-writes":     newCase(overwriteOperation, 1.5, runPrivateWrites),
+	"private-log":        newCase(appendAndReadOperation, 10, runPrivateLog),
+	"shared-single-save": newCase(saveSharedOperation, 3, saveSharedFile),
+	"shared-gallery":     newCase(checkAndSaveOperation, 2, runSharedGallery, galleryDirectory),
+	"shared-lock":        newCase(lockedUpdateOperation, 2.5, runSharedLock, cartDirectory),
+	"reads-amid-saves":   readsAmidSavesWorkload,
+	"published-tree":     newDeploymentWorkload(deployment{}),
+	"published-link":     newDeploymentWorkload(deployment{isByLink: true}),
 }
 
 func (w workload) chooseRequest(random *rand.Rand) func(*request) {
@@ -149,9 +170,25 @@ func (r *request) saveAndKeep(kind operation, name string) bool {
 	return true
 }
 
-func saveOwnFile(r *request) {
-	r.saveAndKeep(saveOperation, path.Join(r.ownDirectory, r.generateName(drawFileSize(r.random))))
+// listSaveDirectories returns the directories in which the save workload saves in turn. Linux runs one create per directory
+// and mount at a time, so with a single one the workload would measure that queue.
+func listSaveDirectories(config *Config, ownDirectory string) []string {
+	if config.Workload != "save" || config.DirectoryCount <= 1 {
+		return []string{ownDirectory}
+	}
+	directories := make([]string, config.DirectoryCount)
+	for index := range directories {
+		directories[index] = fmt.Sprintf("%s/files%d", ownDirectory, index)
+	}
+	return directories
 }
+
+func saveOwnFile(r *request) {
+	directory := r.saveDirectories[r.sequence%len(r.saveDirectories)]
+	r.saveAndKeep(saveOperation, path.Join(directory, r.generateName(drawFileSize(r.random))))
+}
+
+func saveSharedFile(r *request) { saveUpload(r) }
 
 func saveBulkFile(r *request) {
 	r.saveAndKeep(bulkOperation, path.Join(r.ownDirectory, r.generateName(defaultBulkSize)))
@@ -168,22 +205,52 @@ type openFile struct {
 	file
 	name string
 	size int64
+	// reader, if not nil, is a second descriptor. unsyncedKeys are those of the records that Close will save.
+	reader       file
+	unsyncedKeys []string
 }
 
-// useOpenFile times use on an idle file of the client. If there is none, it opens name.
+func (f *openFile) Close() error {
+	if f.reader == nil {
+		return f.file.Close()
+	}
+	return errors.Join(f.file.Close(), f.reader.Close())
+}
+
+// closeIdleFiles has the unsynced records of each file audited, once it is closed.
+func (c *loadClient) closeIdleFiles() (err error) {
+	for len(c.idleFiles) > 0 {
+		idle := <-c.idleFiles
+		if closeErr := idle.Close(); closeErr != nil {
+			err = errors.Join(err, closeErr)
+			continue
+		}
+		for _, key := range idle.unsyncedKeys {
+			c.reporter.addReceipt(receipt{Kind: appendedRecord, Name: idle.name, Key: key})
+		}
+	}
+	return err
+}
+
+// takeOpenFile returns an idle file of the client. If there is none, it opens name.
+func (r *request) takeOpenFile(name string, flags int) (*openFile, error) {
+	select {
+	case idle := <-r.idleFiles:
+		return idle, nil
+	default:
+		opened, err := r.volume.OpenFile(r.getPath(name), os.O_WRONLY|os.O_CREATE|flags)
+		return &openFile{file: opened, name: name}, err
+	}
+}
+
+// useOpenFile times use and a sync on the file of takeOpenFile.
 func (r *request) useOpenFile(kind operation, size int64, name string, flags int, use func(*openFile) error) bool {
 	return r.measure(kind, size, func() error {
-		var current *openFile
-		select {
-		case current = <-r.idleFiles:
-		default:
-			opened, err := r.volume.OpenFile(r.getPath(name), os.O_WRONLY|os.O_CREATE|flags)
-			if err != nil {
-				return err
-			}
-			current = &openFile{file: opened, name: name}
+		current, err := r.takeOpenFile(name, flags)
+		if err != nil {
+			return err
 		}
-		err := use(current)
+		err = use(current)
 		if err == nil {
 			err = current.Sync()
 		}
