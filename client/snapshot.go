@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,17 +47,20 @@ type Snapshot struct {
 	inodes *InodeClient
 }
 
+func (client *Client) newSnapshot(record *controlpb.SnapshotRecord) *Snapshot {
+	return &Snapshot{Name: record.Name, Number: record.Id.GetNumber(), Time: record.GetTime(), id: record.Id, inodes: client.inodes}
+}
+
 // ListSnapshots returns the snapshots that can be read, oldest first.
 func (client *Client) ListSnapshots(ctx context.Context) ([]*Snapshot, error) {
-	inodes := client.inodes
-	list, err := callAnyRegion(ctx, inodes, clustermap.GetControlNode,
+	list, err := callAnyRegion(ctx, client.inodes, clustermap.GetControlNode,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*controlpb.SnapshotList, error) {
 			return controlpb.NewSnapshotsClient(connection).ListSnapshots(ctx, &controlpb.ListSnapshotsRequest{})
 		})
 	var snapshots []*Snapshot
 	for _, record := range list.GetSnapshots() {
 		if record.IsReady() {
-			snapshots = append(snapshots, &Snapshot{record.Name, record.Id.GetNumber(), record.GetTime(), record.Id, inodes})
+			snapshots = append(snapshots, client.newSnapshot(record))
 		}
 	}
 	return snapshots, err
@@ -99,24 +103,31 @@ func callAnyRegion[Response any](
 		region := volume.Region((uint64(inodes.router.GetRegion()) + offset) % volume.RegionCount)
 		return call(ctx, inodes.pool.Get(getNode(inodes.router.ClusterMap(), region), transport.ClassBulk))
 	})
-	switch {
-	case err == nil:
-		return response, nil
-	case ctx.Err() != nil:
+	if err != nil && ctx.Err() != nil {
 		return response, convertError(ctx.Err())
-	case !isFinalSnapshotError(err):
-		return response, &causeError{syscall.EIO, errors.New("no node answered a request about snapshots: " + err.Error())}
-	case status.Code(err) == codes.NotFound:
-		return response, &causeError{syscall.ESTALE, ErrSnapshotDeleted}
-	case status.Code(err) == codes.Unimplemented:
-		return response, &causeError{syscall.EOPNOTSUPP, errors.New("the build of a node has no snapshots: upgrade every node")}
 	}
-	return response, &causeError{syscall.EOPNOTSUPP, errors.New(status.Convert(err).Message())}
+	return response, convertSnapshotError(err)
 }
 
-func isFinalSnapshotError(err error) bool {
-	finalCodes := []codes.Code{codes.NotFound, codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unimplemented}
-	return slices.Contains(finalCodes, status.Code(err))
+// finalSnapshotErrnos has the codes of the answers that another node would give too.
+var finalSnapshotErrnos = map[codes.Code]syscall.Errno{
+	codes.NotFound: syscall.ESTALE, codes.InvalidArgument: syscall.EINVAL, codes.AlreadyExists: syscall.EEXIST,
+	codes.PermissionDenied: syscall.EPERM, codes.FailedPrecondition: syscall.EOPNOTSUPP, codes.Unimplemented: syscall.EOPNOTSUPP,
+}
+
+func isFinalSnapshotError(err error) bool { return finalSnapshotErrnos[status.Code(err)] != 0 }
+
+func convertSnapshotError(err error) error {
+	code, cause := status.Code(err), errors.New(status.Convert(err).Message())
+	switch code {
+	case codes.OK:
+		return nil
+	case codes.NotFound:
+		cause = ErrSnapshotDeleted
+	case codes.Unimplemented:
+		cause = errors.New("the build of a node has no snapshots: upgrade every node")
+	}
+	return &causeError{cmp.Or(finalSnapshotErrnos[code], syscall.EIO), cause}
 }
 
 // readShard runs a method of the SnapshotRead service on a replica of shard.

@@ -38,6 +38,16 @@ func TestValuesKeepTheirText(t *testing.T) {
 	}
 }
 
+func TestOnlyTheControllerGetsTheAdminSecret(t *testing.T) {
+	for values, expectedCount := range map[string]int{`{}`: 0, `csi: {adminSecret: kivo-admin}`: 1} {
+		output, err := renderChart(t, values)
+		require.NoError(t, err, output)
+		for _, text := range []string{`secretName: "kivo-admin"`, "- --snapshots", "name: snapshotter"} {
+			assert.Equal(t, expectedCount, strings.Count(output, text), "%s with %s", text, values)
+		}
+	}
+}
+
 func TestEachRegionHasADiscoveryService(t *testing.T) {
 	output, err := renderChart(t, `{csi: {enabled: false}}`)
 	require.NoError(t, err, output)

@@ -11,7 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/csi"
+	"github.com/kivane/kivo/internal/transport"
 )
 
 func init() { register(groupRun, newCSICommand) }
@@ -39,7 +41,16 @@ detached mount, which keeps running when the plugin stops.`,
 	flags.StringVar(&options.Region, "region", "", "`region` of this node (default: from the configuration)")
 	flags.StringVar(&options.StateDirectory, "state-dir", "", "`directory` for the records and the log of mounts (default: mounts, in the socket's directory)")
 	flags.StringVar(&options.MountCgroup, "mount-cgroup", "", "cgroup v2 `directory` for mount processes, so that they outlive the plugin's container")
+	flags.BoolVar(&options.ManagesSnapshots, "snapshots", false, "create and delete snapshots; --config must name an admin certificate")
 	return command
+}
+
+func requireAdminCertificate(settings *config.Client) error {
+	endpoint, err := transport.LoadEndpoint(settings)
+	if err == nil && endpoint.Credentials.Identity().Role != pki.RoleAdmin {
+		err = fmt.Errorf("--snapshots needs an admin certificate, and the configuration has that of %s", endpoint.Credentials.Identity())
+	}
+	return err
 }
 
 func completeCSIOptions(options *csi.Options, global *globalOptions, endpoint string) (err error) {
@@ -55,6 +66,11 @@ func completeCSIOptions(options *csi.Options, global *globalOptions, endpoint st
 	settings, err := config.LoadClient(options.ConfigPath)
 	if err != nil {
 		return err
+	}
+	if options.ManagesSnapshots {
+		if err := requireAdminCertificate(settings); err != nil {
+			return err
+		}
 	}
 	options.Region = cmp.Or(options.Region, settings.Region)
 	if _, err := settings.Cluster.FindRegion(options.Region); err != nil {

@@ -42,6 +42,7 @@ The exit status is 1 if any path failed.`,
 		}
 		return nil
 	})
+	shared.ComparesContent = true // Equal sizes and times do not prove that a file is undamaged.
 	flags := command.Flags()
 	flags.StringVar(&snapshotName, "snapshot", "", "`name` of the snapshot")
 	flags.StringVar(&destination, "to", "", "`path` that the copy gets; its parent must exist (default PATH)")

@@ -21,7 +21,7 @@ const (
 	// capacityAttribute marks a directory that CreateVolume made, and holds the requested
 	// capacity in bytes. DeleteVolume refuses any other directory.
 	capacityAttribute = "trusted.kivo.csi.capacity"
-	// parametersAttribute holds the initial mode and owner, which pods may change.
+	// parametersAttribute holds the initial mode and owner, which pods may change, or the snapshot that the volume was restored from.
 	parametersAttribute = "trusted.kivo.csi.parameters"
 	// stagingPrefix starts the name of a directory that is not marked yet.
 	stagingPrefix = ".creating-"
@@ -34,11 +34,17 @@ type controllerService struct {
 	operations operationSet
 }
 
-func (*controllerService) ControllerGetCapabilities(context.Context, *csi.ControllerGetCapabilitiesRequest) (*csi.ControllerGetCapabilitiesResponse, error) {
-	create := &csi.ControllerServiceCapability_RPC{Type: csi.ControllerServiceCapability_RPC_CREATE_DELETE_VOLUME}
-	return &csi.ControllerGetCapabilitiesResponse{
-		Capabilities: []*csi.ControllerServiceCapability{{Type: &csi.ControllerServiceCapability_Rpc{Rpc: create}}},
-	}, nil
+func (service *controllerService) ControllerGetCapabilities(context.Context, *csi.ControllerGetCapabilitiesRequest) (*csi.ControllerGetCapabilitiesResponse, error) {
+	types := []csi.ControllerServiceCapability_RPC_Type{csi.ControllerServiceCapability_RPC_CREATE_DELETE_VOLUME}
+	if service.options.ManagesSnapshots {
+		types = append(types, csi.ControllerServiceCapability_RPC_CREATE_DELETE_SNAPSHOT)
+	}
+	response := &csi.ControllerGetCapabilitiesResponse{}
+	for _, capabilityType := range types {
+		capability := &csi.ControllerServiceCapability_Rpc{Rpc: &csi.ControllerServiceCapability_RPC{Type: capabilityType}}
+		response.Capabilities = append(response.Capabilities, &csi.ControllerServiceCapability{Type: capability})
+	}
+	return response, nil
 }
 
 // changeVolume is useSession for one change of a volume at a time.
@@ -95,8 +101,8 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 	if err := cmp.Or(requireField("name", request.GetName()), checkCapabilities(request.GetVolumeCapabilities()...)); err != nil {
 		return nil, err
 	}
-	if request.GetVolumeContentSource() != nil {
-		return nil, status.Error(codes.InvalidArgument, "snapshots and clones are not supported")
+	if source := request.GetVolumeContentSource(); source != nil && source.GetSnapshot().GetSnapshotId() == "" {
+		return nil, status.Error(codes.InvalidArgument, "volume_content_source needs a snapshot_id; clones are not supported")
 	}
 	if len(request.GetMutableParameters()) > 0 {
 		return nil, status.Error(codes.InvalidArgument, "mutable_parameters are not supported")
@@ -109,7 +115,7 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 	if required < 0 || limit < 0 || limit > 0 && required > limit {
 		return nil, status.Errorf(codes.InvalidArgument, "capacity_range has required_bytes %d and limit_bytes %d", required, limit)
 	}
-	created := &csi.Volume{VolumeId: parameters.getVolumeID(request.GetName())}
+	created := &csi.Volume{VolumeId: parameters.getVolumeID(request.GetName()), ContentSource: request.GetVolumeContentSource()}
 	err = service.changeVolume(ctx, created.VolumeId, func(connection *client.Client) (err error) {
 		created.CapacityBytes, err = getCapacity(ctx, connection, created.VolumeId)
 		if errors.Is(err, syscall.ENOENT) {
@@ -126,7 +132,7 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 			return err
 		}
 		recorded, err := getAttribute(ctx, connection, created.VolumeId, parametersAttribute)
-		if err == nil && recorded != formatParameters(parameters.initial) {
+		if err == nil && recorded != formatParameters(created, parameters.initial) {
 			return status.Errorf(codes.AlreadyExists, "%s exists with the parameters %s", created.VolumeId, recorded)
 		}
 		return err
@@ -155,26 +161,43 @@ func getAttribute(ctx context.Context, connection *client.Client, volumeID, name
 	return string(value), err
 }
 
-func formatParameters(initial client.NewInode) string {
+func formatParameters(created *csi.Volume, initial client.NewInode) string {
+	if source := created.ContentSource.GetSnapshot(); source != nil {
+		return "snapshot=" + source.SnapshotId
+	}
 	return fmt.Sprintf("mode=%o,uid=%d,gid=%d", initial.Mode, initial.UID, initial.GID)
+}
+
+func makeEmptyVolume(ctx context.Context, connection *client.Client, stagingPath string, initial client.NewInode) error {
+	if err := connection.MkdirAll(ctx, stagingPath, 0o755); err != nil {
+		return err
+	}
+	directory, err := connection.Resolve(ctx, stagingPath)
+	if err == nil {
+		change := client.AttributeChange{Mode: &initial.Mode, UID: &initial.UID, GID: &initial.GID}
+		_, err = connection.Inodes().SetAttributes(ctx, directory.Inode, change)
+	}
+	return err
 }
 
 // createDirectory marks the directory before it gets its name, so that a retry finds all of it or nothing.
 func createDirectory(ctx context.Context, connection *client.Client, created *csi.Volume, initial client.NewInode) error {
 	parent, name := path.Split(created.VolumeId)
 	stagingPath := parent + stagingPrefix + name
-	if err := connection.MkdirAll(ctx, stagingPath, 0o755); err != nil {
+	var err error
+	if source := created.ContentSource.GetSnapshot(); source != nil {
+		err = restoreVolume(ctx, connection, source.SnapshotId, stagingPath)
+	} else {
+		err = makeEmptyVolume(ctx, connection, stagingPath, initial)
+	}
+	if err != nil {
 		return err
 	}
 	directory, err := connection.Resolve(ctx, stagingPath)
 	if err != nil {
 		return err
 	}
-	change := client.AttributeChange{Mode: &initial.Mode, UID: &initial.UID, GID: &initial.GID}
-	if _, err := connection.Inodes().SetAttributes(ctx, directory.Inode, change); err != nil {
-		return err
-	}
-	if err := connection.Inodes().SetXattr(ctx, directory.Inode, parametersAttribute, []byte(formatParameters(initial)), 0); err != nil {
+	if err := connection.Inodes().SetXattr(ctx, directory.Inode, parametersAttribute, []byte(formatParameters(created, initial)), 0); err != nil {
 		return err
 	}
 	if err := connection.Inodes().SetXattr(ctx, directory.Inode, capacityAttribute, strconv.AppendInt(nil, created.CapacityBytes, 10), 0); err != nil {

@@ -42,7 +42,9 @@ type Options struct {
 	// MountCgroup, if not empty, is a cgroup v2 directory for the mount
 	// processes, so that they outlive the plugin's container.
 	MountCgroup string
-	Logger      *slog.Logger
+	// ManagesSnapshots offers CreateSnapshot and DeleteSnapshot, which need an admin certificate.
+	ManagesSnapshots bool
+	Logger           *slog.Logger
 }
 
 // GetSocketPath returns the path in an endpoint of the form unix://PATH.

@@ -44,6 +44,8 @@ csi:
   enabled: true
   # A Secret made from one of the clients/NAME directories of `kivo init`.
   clientSecret: kivo-client
+  # A Secret with admin.yaml, cluster.yaml, ca.crt, tls.crt and tls.key of `kivo init`. If set, the controller serves VolumeSnapshots.
+  adminSecret: ""
   kubeletDirectory: /var/lib/kubelet
   # A host directory for the credentials, the records and the log of mounts.
   stateDirectory: /var/lib/kivo-csi
@@ -52,6 +54,7 @@ csi:
   # The region that the provisioner connects to. Defaults to the first one.
   controllerRegion: ""
   provisionerImage: registry.k8s.io/sig-storage/csi-provisioner:v5.2.0
+  snapshotterImage: registry.k8s.io/sig-storage/csi-snapshotter:v8.2.0
   registrarImage: registry.k8s.io/sig-storage/csi-node-driver-registrar:v2.13.0
   resources:
     requests: {cpu: 10m, memory: 32Mi}

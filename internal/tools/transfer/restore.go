@@ -13,9 +13,9 @@ import (
 
 // Restore makes destination in the configured volume a copy of source in one of its snapshots, with the same owners. Both
 // paths start at the root, with or without VolumePrefix. An empty destination is the path that source had, whose
-// missing parents are restored too. A file that has the snapshot's content stays, and any other is replaced atomically.
+// missing parents are restored too. It skips and replaces files as Sync does.
 func Restore(ctx context.Context, snapshotName, source, destination string, options Options, progress *Progress) error {
-	options.IsRecursive, options.IsExactDestination, options.ComparesContent, options.User = true, true, true, nil
+	options.IsRecursive, options.IsExactDestination, options.User = true, true, nil
 	return runCommand(ctx, commandRestore, options, progress, func(ctx context.Context, t *transfer) error {
 		connection, err := t.Connect(ctx, nil)
 		if err != nil {

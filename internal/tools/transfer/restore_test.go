@@ -27,6 +27,7 @@ func runRestoreFixture(t *testing.T, test func(t *testing.T, f *fixture, origina
 
 func (f *fixture) restore(source, target string, options transfer.Options) (*transfer.Progress, error) {
 	progress := &transfer.Progress{}
+	options.ComparesContent = true
 	return progress, transfer.Restore(f.t.Context(), "before", source, target, f.getOptions(options), progress)
 }
 

@@ -18,6 +18,11 @@ rules:
   - {apiGroups: [""], resources: [events], verbs: [list, watch, create, update, patch]}
   - {apiGroups: [""], resources: [nodes], verbs: [get, list, watch]}
   - {apiGroups: [storage.k8s.io], resources: [storageclasses, csinodes], verbs: [get, list, watch]}
+  {{- if .Values.csi.adminSecret }}
+  - {apiGroups: [snapshot.storage.k8s.io], resources: [volumesnapshots, volumesnapshotclasses], verbs: [get, list, watch]}
+  - {apiGroups: [snapshot.storage.k8s.io], resources: [volumesnapshotcontents], verbs: [get, list, watch, update, patch]}
+  - {apiGroups: [snapshot.storage.k8s.io], resources: [volumesnapshotcontents/status], verbs: [update, patch]}
+  {{- end }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
@@ -59,7 +64,12 @@ spec:
           {{- include "kivo.image" . | nindent 10 }}
           args:
             - csi
+            {{- if .Values.csi.adminSecret }}
+            - --config=/etc/kivo/admin.yaml
+            - --snapshots
+            {{- else }}
             - --config=/etc/kivo/client.yaml
+            {{- end }}
             - --endpoint=unix:///csi/csi.sock
             - --node-id=controller
             - --region={{ .Values.csi.controllerRegion | default (first .Values.regions).name }}
@@ -75,9 +85,17 @@ spec:
           securityContext: {{- include "kivo.restrictedContainer" . | nindent 12 }}
           volumeMounts:
             - {name: socket, mountPath: /csi}
+        {{- if .Values.csi.adminSecret }}
+        - name: snapshotter
+          image: {{ .Values.csi.snapshotterImage }}
+          args: [--csi-address=/csi/csi.sock, --leader-election]
+          securityContext: {{- include "kivo.restrictedContainer" . | nindent 12 }}
+          volumeMounts:
+            - {name: socket, mountPath: /csi}
+        {{- end }}
       volumes:
         - name: socket
           emptyDir: {}
         - name: config
-          secret: {secretName: {{ .Values.csi.clientSecret | quote }}, defaultMode: 0440}
+          secret: {secretName: {{ .Values.csi.adminSecret | default .Values.csi.clientSecret | quote }}, defaultMode: 0440}
 {{- end }}
