@@ -15,6 +15,7 @@ const settledAge = time.Minute
 
 // observeWrites feeds the heuristics that choose leases and owners.
 func (replica *Replica) observeWrites(entry *appliedEntry) {
+	replica.observeNewTrees(entry)
 	isOwnEntry := volume.Region(entry.Region) == replica.Region
 	for _, change := range entry.Changes {
 		if len(change.Chain) == 0 {

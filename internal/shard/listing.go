@@ -141,6 +141,8 @@ func (attempt *readAttempt) leaseListedEntries(isBusy bool) {
 		}
 		if attempt.offerLease(nameKey, &fact.IsLeased) {
 			attempt.addDependencies(nameKey)
+			// The client will not look this name up.
+			attempt.replica.followPublication(nameKey.Inode, fact.Entry, attempt.now)
 		}
 		if isLocal {
 			attempt.leaseListedInode(attributes)

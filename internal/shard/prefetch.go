@@ -39,6 +39,10 @@ func (attempt *readAttempt) prefetchSiblings(directory volume.InodeID) {
 // Prefetch leases the subtrees of sibling directories, if all of them are quiet.
 // One that is being written suggests that the others will be, and each lease would delay a write.
 func (replica *Replica) Prefetch(request *metapb.PrefetchRequest, now time.Time) {
+	if request.Tree != nil {
+		replica.prefetchTree(request.Tree, now)
+		return
+	}
 	if request.IsParentRetained {
 		for _, directory := range request.Directories {
 			replica.retainSubdirectory(volume.InodeID(directory), now)

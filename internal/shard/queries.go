@@ -53,6 +53,7 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 	inode := volume.InodeID(entry.GetInode())
 	isLeaseUseful := !attempt.isTransientName(key, entry)
 	attempt.require(key, isLeaseUseful)
+	replica.followPublication(key.Inode, entry, attempt.now)
 	if inode == 0 && isLeaseUseful && attempt.acquire != nil && !replica.leasePolicy.IsCoolingDown(key, attempt.now) {
 		// The name may have been created elsewhere a moment ago.
 		attempt.acquire.IfPresent = []*metapb.Lookup{request}

@@ -23,6 +23,8 @@ type read struct {
 	isOrdered      bool
 	// isCounted is set once the retention policy has counted the read.
 	isCounted bool
+	// hasAwaitedPrefetch is set once the read has waited for the lease of a new tree.
+	hasAwaitedPrefetch bool
 	// freshIndex is the applied index at which the state first was recent enough, or 0.
 	freshIndex uint64
 
@@ -36,6 +38,8 @@ type parkedRequests struct {
 	reads      []*read
 	operations []blockedOperation
 	recalling  []recallingOperation
+	// prefetches holds the keys of new trees whose leases are in the log, with the reads that wait for them.
+	prefetches map[volume.Key]*pendingPrefetch
 	// throttledQueues wait for room on their streams instead.
 	throttledQueues []*throttledQueue
 }
@@ -48,6 +52,8 @@ type readAttempt struct {
 	acquire      *metapb.Acquire
 	acquiredKeys map[volume.Key]struct{}
 	isParked     bool
+	// isAwaitingPrefetch is set if a prefetch will attempt the read again. It implies isParked.
+	isAwaitingPrefetch bool
 }
 
 func (replica *Replica) executeRead(current *read, now time.Time) {
@@ -55,6 +61,7 @@ func (replica *Replica) executeRead(current *read, now time.Time) {
 	current.awaitedBarrier, current.blockedKey = readBarrier{}, volume.Key{}
 	attempt.response.Errno = uint32(attempt.execute())
 	switch {
+	case attempt.isAwaitingPrefetch:
 	case attempt.acquire != nil:
 		replica.orderRead(current, attempt.acquire, replica.attemptRead, now)
 	case attempt.isParked:
@@ -108,8 +115,15 @@ func (replica *Replica) isUndecided(current *read, key volume.Key) bool {
 // a round trip through the log also leases the key.
 func (attempt *readAttempt) require(key volume.Key, isLeaseUseful bool) {
 	replica, current := attempt.replica, attempt.read
+	if attempt.isAwaitingPrefetch {
+		return
+	}
 	if !current.isOrdered {
 		if !attempt.isHeld(key) {
+			if attempt.acquire == nil && attempt.awaitPrefetch(key) {
+				attempt.isAwaitingPrefetch, attempt.isParked = true, true
+				return
+			}
 			attempt.order()
 			if isLeaseUseful {
 				attempt.acquireLease(key)

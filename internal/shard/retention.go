@@ -111,7 +111,8 @@ func (replica *Replica) retainSubdirectory(root volume.InodeID, now time.Time) {
 		return
 	}
 	chain, isFound := replica.state.GetChain(replica.store, root)
-	if !isFound || !replica.mayRetain(now) || replica.state.GetHolders(volume.ListingKey(root), chain).Has(replica.Region) {
+	if !isFound || !replica.mayRetain(now) || replica.state.GetHolders(volume.ListingKey(root), chain).Has(replica.Region) ||
+		replica.findPrefetch(volume.ListingKey(root), chain) != nil {
 		return
 	}
 	if _, isQuiet := replica.leasePolicy.FindQuietSubtree(chain, now); isQuiet {

@@ -74,6 +74,7 @@ type Policy struct {
 	prefetchTimes     map[volume.InodeID]time.Time
 	cooldowns         *simplelru.LRU[volume.Key, cooldown]
 	bursts            *simplelru.LRU[volume.InodeID, burstTimes]
+	trees             newTrees
 }
 
 // NewPolicy returns a policy that has seen no writes.
@@ -88,6 +89,7 @@ func NewPolicy() *Policy {
 		removals:          map[volume.InodeID]removals{},
 		prefetchTimes:     map[volume.InodeID]time.Time{},
 		cooldowns:         cooldowns,
+		trees:             newTreeHistory(),
 	}
 }
 
