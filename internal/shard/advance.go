@@ -100,6 +100,7 @@ func (replica *Replica) pruneTables(now time.Time) {
 	replica.readBarriers.prune(replica.appliedIndex, replica.appliedTerm)
 	if tickCount%ticksPerPrune == 0 {
 		replica.leasePolicy.Prune(now)
+		replica.pruneReclaimTimes(now)
 		replica.report.prune(now)
 		replica.queues.prune(replica.leasePolicy)
 		replica.listingHistories.prune(now)

@@ -90,6 +90,13 @@ func (replica *Replica) Serve(attachment *Attachment, request *metapb.Request, a
 	current := &call{Request: request, attachment: attachment, startTime: arrivalTime, heldSize: request.SizeVT()}
 	attachment.requestCount++
 	attachment.heldSize += current.heldSize
+	if !replica.parkBehindAcceptedCreates(current, replica.claims.lastNumber) {
+		replica.dispatchCall(current, now)
+	}
+}
+
+func (replica *Replica) dispatchCall(current *call, now time.Time) {
+	attachment, request := current.attachment, current.Request
 	switch err := validateRequest(replica.id, request); {
 	case err != nil:
 		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: err.Error()})
@@ -120,6 +127,10 @@ type call struct {
 	heldSize   int
 	// heldResponseSize is the part of heldSize that hold has added.
 	heldResponseSize int
+	// claim is nil unless the call's operation is in the claim table.
+	claim *nameClaim
+	// isOrdered is set once an entry for the operation has applied.
+	isOrdered bool
 	// hasFirstLease is set once the create of the call has a FirstLease.
 	hasFirstLease bool
 }

@@ -131,7 +131,7 @@ func extractResultFacts(change *metapb.NamespaceOperation, outcome *metapb.Opera
 	for _, observed := range result.GetEntries() {
 		addName(observed.Directory, observed.Entry.Name, observed.Entry.Inode)
 	}
-	if result == nil || result.Errno != 0 {
+	if result == nil || result.Errno != 0 || change.GetTransaction().GetIsReservation() {
 		return facts
 	}
 	if create := change.GetWrite().GetCreate(); create != nil {

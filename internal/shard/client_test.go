@@ -64,6 +64,8 @@ type retainedFact struct {
 type call struct {
 	request       *metapb.Request
 	response      *metapb.Response
+	firstLease    *metapb.FirstLease
+	acceptance    *metapb.Acceptance
 	startPosition int
 	startTime     time.Time
 	duration      time.Duration
@@ -98,7 +100,12 @@ func (client *modelClient) attachTo(region volume.Region) {
 	client.heartbeatTime = time.Time{}
 	client.renewLease()
 	for _, id := range slices.Sorted(maps.Keys(client.calls)) {
-		client.attachment.Serve(client.calls[id].request.CloneVT())
+		resent := client.calls[id].request.CloneVT()
+		if resent.NeedsFirstLease {
+			resent.NeedsFirstLease, resent.AllowsAcceptance = false, false
+			resent.GetOperation().AcceptanceIndex = client.calls[id].acceptance.GetIndex()
+		}
+		client.attachment.Serve(resent)
 	}
 }
 
@@ -181,6 +188,12 @@ func (stream *clientStream) Send(message *metapb.ServerMessage) {
 				client.attachment.Acknowledge([]uint64{invalidation.Id})
 			}
 		})
+	}
+	if firstLease := message.GetFirstLease(); firstLease != nil {
+		client.calls[firstLease.Id].firstLease = firstLease
+	}
+	if acceptance := message.GetAcceptance(); acceptance != nil {
+		client.calls[acceptance.Id].acceptance = acceptance
 	}
 	if response := message.GetResponse(); response != nil {
 		client.receiveResponseLocked(response)

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 )
 
@@ -24,9 +23,9 @@ func (reply *responseBuilder) acceptCommittedCreate(entry *appliedEntry) {
 	if !slices.ContainsFunc(reply.condition, isAwaited) {
 		return
 	}
-	acceptance := &metapb.Acceptance{Id: current.Id, Attributes: entry.Created[0].CloneVT()}
+	attributes := entry.Created[0].CloneVT()
 	replica.awaitRelease(slices.DeleteFunc(slices.Clone(reply.condition), isDeferred), current, func() {
 		replica.Metrics.overlappedCreates.Inc()
-		current.attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Acceptance{Acceptance: acceptance}})
+		replica.sendAcceptance(current, 0, attributes)
 	})
 }

@@ -83,6 +83,5 @@ func (replica *Replica) getProgress() *metapb.Progress {
 		BlockedIndexes: replica.subleases.GetBlockedIndexes(),
 
 		WriteBlockedIndexes: replica.getWriteBlockedIndexes(),
-		ReservedNames:       replica.encodeReservedNames(),
 	}
 }

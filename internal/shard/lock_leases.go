@@ -62,10 +62,6 @@ func (replica *Replica) getLockEnrollment(session volume.SessionID, scope volume
 	if status != lock.Delegated || region != replica.Region || !replica.holdsGeneration() || replica.locks.isYielding[scope] {
 		return 0
 	}
-	if replica.writeLeases.IsBlocking(lease.AllIndexes) {
-		// The lease of a create that a snapshot covers is still on its name, where it excludes no session from the file.
-		return 0
-	}
 	return replica.state.Delegations.GetEnrollmentIndex(session, replica.Region)
 }
 

@@ -18,6 +18,7 @@ type Metrics struct {
 	handoffs          prometheus.Counter
 	fileDelegations   prometheus.Counter
 	overlappedCreates prometheus.Counter
+	acceptedCreates   prometheus.Counter
 
 	writeRecalls, rightAcquisitions    prometheus.Counter
 	retainedSubtrees, returnedSubtrees prometheus.Counter
@@ -43,6 +44,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		handoffs:          newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
 		fileDelegations:   newCounter("kivo_shard_file_delegations_total", "Single files whose locks were delegated to this region."),
 		overlappedCreates: newCounter("kivo_shard_overlapped_creates_total", "Committed creates whose open returned before other regions confirmed."),
+		acceptedCreates:   newCounter("kivo_shard_accepted_creates_total", "Creates that this node answered before their commit."),
 		takeovers:         newCounter("kivo_shard_takeovers_total", "Region leases that this node expired."),
 
 		writeRecalls:      newCounter("kivo_shard_write_recalls_total", "Write leases recalled from clients."),

@@ -36,19 +36,31 @@ func (replica *Replica) startOperation(current *call, now time.Time) {
 }
 
 func (replica *Replica) admitOperation(current *call, now time.Time) {
-	replica.recallConflicts(current, func(now time.Time) {
-		replica.admit(current, getOperationWork(current.GetOperation().GetNamespace()), func(now time.Time) { replica.proposeOperation(current, now) }, now)
-	}, now)
+	if write := current.GetOperation().GetNamespace().GetWrite(); write.GetCreate() != nil {
+		replica.writeLeases.Bind(current.attachment.holder, write.Fence.GetToken(), volume.InodeID(write.Inode), now)
+	}
+	replica.recallConflicts(current, func(now time.Time) { replica.queueOperation(current, now) }, now)
+}
+
+// queueOperation proposes the operation when the window has room.
+func (replica *Replica) queueOperation(current *call, now time.Time) {
+	if work := getOperationWork(current.GetOperation().GetNamespace()); !current.attachment.isAbandoned() {
+		replica.admit(current, work, func(now time.Time) { replica.proposeOperation(current, now) }, now)
+	}
 }
 
 func (replica *Replica) proposeOperation(current *call, now time.Time) {
+	if !replica.claimNames(current, now) {
+		return
+	}
 	entry := &metapb.LogEntry{Kind: &metapb.LogEntry_Operation{Operation: current.GetOperation()}, QueuesIfBlocked: true}
 	if region := current.attachment.region; region != replica.Region {
 		entry.ClientRegion = new(uint32(region))
 	}
-	pending := &proposal{
-		isAbandoned: current.attachment.isAbandoned,
-		onApplied:   func(entry *appliedEntry) { replica.completeOperation(current, entry) },
+	pending := &proposal{onApplied: func(entry *appliedEntry) { replica.completeOperation(current, entry) }}
+	// The entry may apply although its client has left, so only its result can end a claim.
+	if current.claim == nil {
+		pending.isAbandoned = current.attachment.isAbandoned
 	}
 	replica.offerIdleRight(entry, pending)
 	replica.requestFileDelegation(entry, now)
@@ -56,6 +68,7 @@ func (replica *Replica) proposeOperation(current *call, now time.Time) {
 }
 
 func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
+	replica.updateClaim(current, entry.Disposition)
 	switch entry.Disposition {
 	case shardstate.Fenced:
 		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_FENCED})
@@ -158,7 +171,7 @@ func (replica *Replica) retryBlockedOperations(now time.Time) {
 		return namespace.IsStillBlocked(replica.store, usage, blocked.attachment.connection.GetSession(), blocked.waiter)
 	}
 	replica.parked.operations = slices.DeleteFunc(replica.parked.operations, func(blocked blockedOperation) bool {
-		if blocked.attachment.isAbandoned() {
+		if replica.dropIfAbandoned(blocked.call) {
 			return true
 		}
 		if now.Before(blocked.retryTime) && isStillBlocked(blocked) {

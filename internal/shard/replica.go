@@ -89,6 +89,7 @@ type Replica struct {
 	subleases           *lease.Subleases
 	writeLeases         *lease.WriteLeases
 	rights              rightState
+	claims              claimTable
 	locks               lockLeaseState
 	leasePolicy         *lease.Policy
 	retention           retentionState
@@ -119,13 +120,14 @@ func NewReplica(id volume.ShardID, incarnation uint64, environment Environment) 
 		progress:    progressExchange{region: self.region, subleases: subleases},
 		subleases:   subleases,
 		rights:      newRightState(),
+		claims:      newClaimTable(),
 		locks:       newLockLeaseState(),
 		leasePolicy: lease.NewPolicy(),
 		retention:   newRetentionState(environment.Region, environment.RetentionMode),
 		attachments: map[volume.SessionID][]*Attachment{},
 	}
 	replica.release = releaseTable{self: self, subleases: subleases, peers: &replica.progress.peers}
-	replica.writeLeases = lease.NewWriteLeases(subleases, replica.isTransferConfirmed, replica.isReservedElsewhere)
+	replica.writeLeases = lease.NewWriteLeases(subleases, replica.isTransferConfirmed)
 	replica.Logger = environment.Logger.With("shard", id)
 	return replica
 }

@@ -66,7 +66,7 @@ func (reply *responseBuilder) offerLease(key volume.Key, isLeased *bool) bool {
 		return false
 	}
 	chain, _ := reply.getChain(key.Inode)
-	if reply.replica.isReturning(key, chain) {
+	if reply.replica.isReturning(key, chain) || reply.replica.claims.hasAcceptedCreate(key) {
 		return false
 	}
 	scope := key.Inode
@@ -150,7 +150,6 @@ func (reply *responseBuilder) send() {
 				*offered.isLeased = false
 			}
 		}
-		replica.offerNameLease(reply.call, reply.response)
 		reply.response.LeaseEpoch = holder.GetEpoch()
 		replica.respond(reply.call, reply.response)
 	})

@@ -75,6 +75,8 @@ type node struct {
 	isApplyPaused, isIsolated bool
 	// applyLag delays the entries that the replica applies.
 	applyLag time.Duration
+	// proposalDelay is added to the delay of the replica's next proposals.
+	proposalDelay time.Duration
 	// maxBatchCount, if not 0, limits the entries that the replica applies in one step.
 	maxBatchCount int
 	// extentDuration is the time that the replica takes to apply one extent, and idleTime when it is done with its last entry.
@@ -157,7 +159,7 @@ func (member *node) Propose(data []byte) error {
 		delay = 0
 	}
 	if !member.isIsolated {
-		sim.scheduleLocked(delay, func() {
+		sim.scheduleLocked(delay+member.proposalDelay, func() {
 			if term == sim.term {
 				sim.appendEntry(data)
 			}

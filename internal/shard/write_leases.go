@@ -15,7 +15,7 @@ import (
 // writeClaim is a request for a write lease that waits for the region to have the right to grant it.
 type writeClaim struct {
 	*call
-	// request lacks what depends on the state: Right, Condition and OnCancel.
+	// request lacks what depends on the state: Condition and OnCancel.
 	request lease.WriteRequest
 	// onUnneeded is called instead of OnGrant if the inode takes no leases: it is absent, or not a regular file.
 	onUnneeded func()
@@ -33,48 +33,49 @@ type rightRequest struct {
 	mode  metapb.WriteMode
 }
 
+// rightWaiter continues a call after an AcquireWriteRight entry. isOrdered is set if that was proposed for this call.
+type rightWaiter func(isOrdered bool, now time.Time)
+
 // startWriteLease serves an AcquireWriteLease request.
 func (replica *Replica) startWriteLease(current *call, now time.Time) {
-	if current.GetAcquireWriteLease().LockKind != nil {
+	switch asked := current.GetAcquireWriteLease(); {
+	case asked.LockKind != nil:
 		replica.startLockLease(current, now)
-	} else {
+	case len(asked.Name) > 0:
+		replica.grantUnboundLease(current, now)
+	default:
 		replica.claimWriteLease(current, now)
+	}
+}
+
+// grantUnboundLease serves a client of cluster version 3, which asks for the lease of a new file before it sends the create.
+func (replica *Replica) grantUnboundLease(current *call, now time.Time) {
+	request := replica.newWriteRequest(current, volume.Key{}, lease.ModeExclusive, replica.newLeaseResponder(current))
+	if replica.hasLease(now) {
+		replica.writeLeases.AddUnbound(request, replica.appliedIndex, now)
+	} else {
+		replica.claims.dueWaiters = append(replica.claims.dueWaiters, func(now time.Time) {
+			if !current.attachment.isAbandoned() {
+				replica.dispatchCall(current, now)
+			}
+		})
+	}
+}
+
+func (replica *Replica) newLeaseResponder(current *call) func(*metapb.WriteLease) {
+	return func(message *metapb.WriteLease) {
+		replica.respond(current, &metapb.Response{WriteLease: message, LeaseEpoch: current.attachment.holder.GetEpoch()})
 	}
 }
 
 func (replica *Replica) claimWriteLease(current *call, now time.Time) {
 	asked := current.GetAcquireWriteLease()
 	key, mode := volume.InodeKey(volume.InodeID(asked.Inode)), asked.Mode
-	if len(asked.Name) > 0 {
-		key, mode = volume.NameKey(key.Inode, string(asked.Name)), lease.ModeExclusive
-	}
-	respond := func(message *metapb.WriteLease) {
-		replica.respond(current, &metapb.Response{WriteLease: message, LeaseEpoch: current.attachment.holder.GetEpoch()})
-	}
+	respond := replica.newLeaseResponder(current)
 	replica.attemptClaim(&writeClaim{
 		call: current, request: replica.newWriteRequest(current, key, mode, respond),
 		onUnneeded: func() { respond(&metapb.WriteLease{}) },
 	}, now)
-}
-
-// offerNameLease adds the lease for a create to the response of a lookup, if the client expects
-// to create the name and nothing has to be waited for. A save then needs no request for it.
-func (replica *Replica) offerNameLease(current *call, response *metapb.Response) {
-	lookup := current.GetLookup()
-	if !lookup.GetIsAbsenceUncached() || len(response.Names) == 0 || response.Names[0].Entry.GetInode() != 0 || !replica.isServing() {
-		return
-	}
-	now, key := replica.now, volume.NameKey(volume.InodeID(lookup.Directory), string(lookup.Name))
-	// The name may have been created while the response waited for its release. Its lease would then
-	// be transient, but the client keeps an offered lease for the new file until it is recalled.
-	if replica.mayHaveName(key) {
-		return
-	}
-	request := replica.newWriteRequest(current, key, lease.ModeExclusive, func(message *metapb.WriteLease) { response.WriteLease = message })
-	chain, isFound := replica.state.GetChain(replica.store, key.Inode)
-	if isFound && replica.mayGrant(key.Inode, now) && replica.selectRight(&request, chain) && replica.writeLeases.IsGrantable(request) {
-		replica.writeLeases.Add(request, replica.appliedIndex, now)
-	}
 }
 
 // newWriteRequest returns a request for a lease that deliver gives to the client.
@@ -87,16 +88,13 @@ func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode meta
 			now := replica.now
 			granted.Holder.Renew(replica.regionLease.getEnd(now), now)
 			message := &metapb.WriteLease{Id: granted.ID, Token: granted.Token}
-			if key.Kind == volume.KindName {
-				message.IsNamePresent = replica.mayHaveName(key)
-			}
 			isForLock := asked != nil && asked.LockKind != nil
 			if isForLock {
 				replica.coverLocks(granted, asked, now)
 				message.LockEnrollment = granted.LockEnrollment
 			}
-			// The create of a present name is likely to fail, and a lock that goes to the log takes its lease afterwards.
-			if message.IsNamePresent || isForLock && granted.LockEnrollment == 0 {
+			// A lock that goes to the log takes its lease afterwards.
+			if isForLock && granted.LockEnrollment == 0 {
 				message.Id, granted.IsTransient = 0, true
 			}
 			deliver(message)
@@ -108,16 +106,7 @@ func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode meta
 	}
 }
 
-// mayHaveName is true while a snapshot is installed, because only the lease of an absent name may pass to a new file.
-func (replica *Replica) mayHaveName(name volume.Key) bool {
-	if replica.state == nil {
-		return true
-	}
-	entry, _ := namespace.Lookup(replica.store, name.Inode, name.Name)
-	return entry.GetInode() != 0
-}
-
-// recallConflicts calls propose once other sessions have committed what they buffered for the files and names that the operation
+// recallConflicts calls propose once other sessions have committed what they buffered for the files that the operation
 // changes. The operation then needs no lease of its own: a change that is buffered before it returns is concurrent with it.
 func (replica *Replica) recallConflicts(current *call, propose func(now time.Time), now time.Time) {
 	targets := namespace.ListUnleasedTargets(replica.store, replica.id, current.GetOperation().GetNamespace())
@@ -151,16 +140,21 @@ func (replica *Replica) attemptClaim(claim *writeClaim, now time.Time) {
 	request, inode := claim.request, claim.request.Key.Inode
 	park := func() { replica.rights.parked = append(replica.rights.parked, claim) }
 	switch chain, isFound := replica.state.GetChain(replica.store, inode); {
-	case !isFound && claim.isOrdered, isFound && request.Key.Kind == volume.KindInode && !replica.isRegularFile(inode):
+	case !isFound && claim.isOrdered, isFound && !replica.isRegularFile(inode):
 		claim.onUnneeded()
 	case !replica.mayGrant(inode, now):
 		park()
 	case slices.ContainsFunc(replica.rights.parked, claim.hasSameKey):
 		park() // The claims of one key keep their order.
-	case !replica.selectRight(&request, chain) || !isFound || len(replica.rights.acquiring[rightRequest{inode, request.Right}]) > 0:
-		replica.acquireRight(claim, rightRequest{inode, request.Right}, now)
+	case !isFound || !replica.state.GetWriteRight(chain).Covers(replica.Region, request.Mode),
+		len(replica.rights.acquiring[rightRequest{inode, request.Mode}]) > 0:
+		replica.acquireRight(rightRequest{inode, request.Mode}, func(isOrdered bool, now time.Time) {
+			claim.isOrdered = claim.isOrdered || isOrdered
+			replica.attemptClaim(claim, now)
+		}, now)
 	default:
 		request.OnCancel = park
+		replica.collectTransfers(chain, &request.Condition)
 		replica.writeLeases.Add(request, replica.appliedIndex, now)
 	}
 }
@@ -170,26 +164,10 @@ func (replica *Replica) mayGrant(inode volume.InodeID, now time.Time) bool {
 	return replica.hasLease(now) && !replica.rights.offered[inode] && !replica.rights.readBarriers[inode].isOutstanding(replica.appliedIndex, replica.appliedTerm)
 }
 
-// selectRight sets the right that request needs, and reports whether the region has it. If so, it also sets the condition.
-func (replica *Replica) selectRight(request *lease.WriteRequest, chain shardstate.Chain) bool {
-	right := replica.getRight(request.Key, chain)
-	if request.Right = request.Mode; request.Key.Kind == volume.KindName && !right.Covers(replica.Region, lease.ModeExclusive) {
-		request.Right = lease.ModeAppend
-	}
-	if !right.Covers(replica.Region, request.Right) {
-		return false
-	}
-	replica.rights.tracker.Collect(volume.InodeKey(request.Key.Inode), &request.Condition)
-	collectAncestors(replica.rights.tracker, chain, &request.Condition)
-	return true
-}
-
-// getRight returns the right to lease key. chain is that of key.Inode.
-func (replica *Replica) getRight(key volume.Key, chain shardstate.Chain) lease.WriteRight {
-	if key.Kind == volume.KindName {
-		return replica.state.GetNameRight(chain)
-	}
-	return replica.state.GetWriteRight(chain)
+// collectTransfers adds the confirmations of the regions that had the right to the first inode of chain before.
+func (replica *Replica) collectTransfers(chain shardstate.Chain, condition *lease.Condition) {
+	replica.rights.tracker.Collect(volume.InodeKey(chain[0]), condition)
+	collectAncestors(replica.rights.tracker, chain, condition)
 }
 
 func (replica *Replica) isRegularFile(inode volume.InodeID) bool {
@@ -197,42 +175,34 @@ func (replica *Replica) isRegularFile(inode volume.InodeID) bool {
 	return attributes.GetMode()&syscall.S_IFMT == syscall.S_IFREG
 }
 
-// acquireRight attempts claim again in the state right after an entry that gives the region the right.
-// Claims share that entry, so there is at most one in flight for each request that a client may have open.
-func (replica *Replica) acquireRight(claim *writeClaim, request rightRequest, now time.Time) {
+// acquireRight calls resume in the state right after an entry that gives the region the right.
+// Callers share that entry, so there is at most one in flight for each request that a client may have open.
+func (replica *Replica) acquireRight(request rightRequest, resume rightWaiter, now time.Time) {
 	acquiring := replica.rights.acquiring
-	if acquiring[request] = append(acquiring[request], claim); len(acquiring[request]) > 1 {
+	if acquiring[request] = append(acquiring[request], resume); len(acquiring[request]) > 1 {
 		return
 	}
 	replica.Metrics.rightAcquisitions.Inc()
 	entry := &metapb.LogEntry{Kind: &metapb.LogEntry_AcquireWriteRight{AcquireWriteRight: &metapb.AcquireWriteRight{Inode: uint64(request.inode), Mode: request.mode}}}
 	replica.propose(entry, &proposal{onApplied: func(applied *appliedEntry) {
-		claims := acquiring[request]
+		waiters := acquiring[request]
 		delete(acquiring, request)
-		// The entry may precede the create of an inode that a later claim has seen.
-		claims[0].isOrdered = true
-		for _, waiting := range claims {
-			replica.attemptClaim(waiting, applied.now)
+		// The entry may precede the create of an inode that a later caller has seen.
+		for index, waiting := range waiters {
+			waiting(index == 0, applied.now)
 		}
 	}}, now)
 }
 
-// updateWriteLeases acts on an entry that creates a file, fences sessions or moves rights.
+// updateWriteLeases acts on an entry that fences sessions or moves rights.
 func (replica *Replica) updateWriteLeases(entry *appliedEntry) {
 	operation := entry.GetOperation()
-	if write := operation.GetNamespace().GetWrite(); write.GetCreate() != nil && entry.Disposition == shardstate.Applied {
-		var created volume.InodeID
-		if len(entry.Created) > 0 {
-			created = volume.InodeID(entry.Created[0].Inode)
-		}
-		name := volume.NameKey(volume.InodeID(write.Create.Directory), string(write.Create.Name))
-		replica.writeLeases.FollowCreate(name, volume.SessionID(operation.Session), write.Fence.GetToken(), created, entry.now)
-	}
 	if command := entry.GetCommand(); command.GetFence() != nil || command.GetPurge() != nil || operation.GetLock().GetIsWithdrawal() || entry.GetExpire() != nil {
 		replica.endObsoleteLeases(entry.now)
 	}
 	replica.observeLockRequest(entry)
 	replica.processTransfers(entry)
+	replica.observeForeignNames(entry)
 }
 
 // advanceWriteLeases continues the requests that waited for the log, the region lease or another region.
@@ -244,6 +214,7 @@ func (replica *Replica) advanceWriteLeases(now time.Time) {
 	}
 	replica.resumeLockLeases(now)
 	replica.writeLeases.GrantConfirmed(now)
+	replica.claims.runDueWaiters(now)
 	replica.observeUnblockedTransfers()
 }
 
@@ -257,7 +228,7 @@ func (replica *Replica) expireWriteLeases(now time.Time) {
 // ListWriteLeases returns at most limit of the replica's leases on files, and whether there are more.
 func (replica *Replica) ListWriteLeases(limit int) (holders []*metapb.WriteLeaseHolder, isTruncated bool) {
 	for listed := range replica.writeLeases.All() {
-		if listed.IsTransient || listed.Key.Kind != volume.KindInode {
+		if listed.IsTransient || listed.Key.Inode == 0 {
 			continue
 		}
 		if len(holders) == limit {

@@ -1,11 +1,13 @@
 package shard_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 func newWriteLeaseRequest(inode uint64, name string) *metapb.Request {
@@ -34,32 +36,19 @@ func TestLeaderThatHasNotAppliedACreateConfirmsNoTransferOfItsFile(t *testing.T)
 	})
 }
 
-func TestNameThatIsGrantedDuringASnapshotIsNotReportedAbsent(t *testing.T) {
-	runSimulation(t, func(t *testing.T, sim *simulation) {
-		holder, waiter := sim.connectClient(east), sim.connectClient(east)
-		held := holder.execute(newWriteLeaseRequest(root, "a")).response.WriteLease
-		holder.createFile(root, "a")
-		waiting := waiter.startRequest(newWriteLeaseRequest(root, "a"))
-		sim.advanceTime(oneWayDelay)
-		sim.nodes[east].replica.Suspend()
-		holder.attachment.Acknowledge([]uint64{held.Id})
-		require.True(t, sim.awaitResponse(waiting).WriteLease.IsNamePresent)
-	})
-}
-
-func TestLookupOffersNoLeaseOnANameThatWasCreatedBeforeItsResponse(t *testing.T) {
-	runSimulation(t, func(t *testing.T, sim *simulation) {
-		writer, reader, holder := sim.connectClient(east), sim.connectClient(east), sim.connectSlowClient(europe)
-		removed := writer.createFile(root, "a")
-		holder.cacheName(root, "a")
-		writer.startRequest(newUnlink(root, "a", removed))
-		sim.advanceTime(3 * oneWayDelay)
-		request := newLookup(root, "a")
-		request.GetLookup().IsAbsenceUncached = true
-		lookup := reader.startRequest(request)
-		writer.startRequest(sim.newCreate(root, "a"))
-		response := sim.awaitResponse(lookup)
-		require.Zero(t, response.Names[0].Entry.GetInode())
-		require.Nil(t, response.WriteLease)
-	})
+func TestFirstLeaseExcludesOtherSessionsFromTheNewFile(t *testing.T) {
+	for region := range volume.AllRegions.All() {
+		t.Run(fmt.Sprint("region ", region), func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, sim *simulation) {
+				creator := sim.connectClient(west)
+				create := creator.execute(sim.newExclusiveCreate(root))
+				first := create.firstLease.WriteLease
+				acquired := sim.connectClient(region).startRequest(newWriteLeaseRequest(create.response.Result.Namespace.Inode, ""))
+				sim.advanceTime(20 * oneWayDelay)
+				require.Nil(t, acquired.response, "two sessions have the exclusive lease")
+				creator.attachment.Acknowledge([]uint64{first.Id})
+				require.Greater(t, sim.awaitResponse(acquired).WriteLease.Token, first.Token)
+			})
+		})
+	}
 }

@@ -27,11 +27,16 @@ type rightState struct {
 	withoutBarrier []readBarrier
 	// parked holds the claims that wait for the region lease or a read barrier, and acquiring those that wait for an entry.
 	parked    []*writeClaim
-	acquiring map[rightRequest][]*writeClaim
+	acquiring map[rightRequest][]rightWaiter
+	// reclaimTimes holds the time before which this replica does not make a directory's right exclusive.
+	reclaimTimes map[volume.InodeID]time.Time
 }
 
 func newRightState() rightState {
-	return rightState{readBarriers: map[volume.InodeID]readBarrier{}, offered: map[volume.InodeID]bool{}, acquiring: map[rightRequest][]*writeClaim{}}
+	return rightState{
+		readBarriers: map[volume.InodeID]readBarrier{}, offered: map[volume.InodeID]bool{},
+		acquiring: map[rightRequest][]rightWaiter{}, reclaimTimes: map[volume.InodeID]time.Time{},
+	}
 }
 
 func (rights *rightState) isAcquiring(inode volume.InodeID) bool {
@@ -49,6 +54,7 @@ func (replica *Replica) restoreRights(now time.Time) {
 	}
 	// A waiting lease that blocked all entries could wait for a region that waits for it.
 	replica.writeLeases.CancelWaiting()
+	replica.claims.blockTransfer(volume.SubtreeKey(0), lease.AllIndexes, false)
 	replica.endObsoleteLeases(now)
 	for granted := range replica.writeLeases.All() {
 		replica.writeLeases.Recall(granted, lease.AllIndexes, now)
@@ -91,15 +97,16 @@ func (replica *Replica) addRightBarrier(entry appendedEntry, now time.Time) {
 		replica.progress.await(entry.index)
 	}
 	// A read barrier would keep this region's claims from using the right that an earlier entry gives it, again and again.
-	// The lease of a file whose create has not applied here is still on its name, where Find misses it.
+	// A create that has not applied here may still give this region the right to its file.
 	// Any other lock operation usually leaves the holder in place, so its lease is not recalled in advance.
 	if isOwn && !isHandover || replica.rights.isAcquiring(inode) || !replica.hasInode(inode) || locking != nil && !isHandover && len(leases) > 0 {
 		replica.rights.withoutBarrier = append(replica.rights.withoutBarrier, entry.readBarrier)
 		return
 	}
 	replica.rights.readBarriers[inode] = entry.readBarrier
+	replica.claims.blockTransfer(volume.InodeKey(inode), entry.index, mode == lease.ModeAppend)
 	for _, held := range leases {
-		if held.Right != mode || held.Right == lease.ModeExclusive {
+		if held.Mode != mode || held.Mode == lease.ModeExclusive {
 			replica.writeLeases.Recall(held, entry.index, now)
 		}
 	}
@@ -129,6 +136,7 @@ func (replica *Replica) processTransfers(entry *appliedEntry) {
 		if !transfer.Regions.Has(replica.Region) {
 			continue
 		}
+		replica.claims.blockTransfer(transfer.Key, entry.index, entry.GetAcquireWriteRight().GetMode() == lease.ModeAppend)
 		// Only the rare transfer of a subtree may visit every lease.
 		var candidates iter.Seq[*lease.WriteLease]
 		if transfer.Key.Kind == volume.KindInode {
@@ -151,7 +159,7 @@ func (replica *Replica) processTransfers(entry *appliedEntry) {
 // isCovered reports whether the region still has the right on which held relies.
 func (replica *Replica) isCovered(held *lease.WriteLease) bool {
 	chain, isFound := replica.state.GetChain(replica.store, held.Key.Inode)
-	return !isFound || replica.getRight(held.Key, chain).Covers(replica.Region, held.Right)
+	return !isFound || replica.state.GetWriteRight(chain).Covers(replica.Region, held.Mode)
 }
 
 // isTransferConfirmed reports whether requirement is met for a grant. The queues of leases replace this region's own confirmation.
@@ -164,46 +172,21 @@ func (replica *Replica) isTransferConfirmed(requirement lease.Requirement) bool 
 		progress.GetGeneration() == regionLease.Generation && requirement.IsWriteMetBy(progress)
 }
 
-// isReservedElsewhere reports whether a client of another region may still have a lease on key, although the right has moved.
-// Each report that lets isTransferConfirmed pass lists such names, and so do all later ones.
-func (replica *Replica) isReservedElsewhere(key volume.Key) bool {
-	isKey := func(reserved *metapb.Key) bool { return reserved.Decode() == key }
-	for region := range volume.AllRegions.Without(replica.Region).All() {
-		progress := replica.progress.peers.reports[region]
-		if !slices.ContainsFunc(progress.GetReservedNames(), isKey) {
-			continue
-		}
-		if replica.state == nil {
-			return true
-		}
-		if regionLease := replica.state.Regions.Get(region); regionLease.IsActive && progress.Generation == regionLease.Generation {
-			return true
-		}
-	}
-	return false
-}
-
-func (replica *Replica) encodeReservedNames() (encoded []*metapb.Key) {
-	for _, name := range replica.writeLeases.ListReservedNames() {
-		encoded = append(encoded, metapb.EncodeKey(name))
-	}
-	return encoded
-}
-
 // observeUnblockedTransfers makes a report due if this region has just confirmed a transfer.
 func (replica *Replica) observeUnblockedTransfers() {
 	previousCount := len(replica.rights.withoutBarrier)
 	replica.rights.withoutBarrier = slices.DeleteFunc(replica.rights.withoutBarrier, func(entry readBarrier) bool {
 		return !entry.isOutstanding(replica.appliedIndex, replica.appliedTerm)
 	})
-	if replica.writeLeases.TakeUnblocked() || len(replica.rights.withoutBarrier) < previousCount {
+	isClaimUnblocked := replica.claims.takeUnblocked()
+	if replica.writeLeases.TakeUnblocked() || isClaimUnblocked || len(replica.rights.withoutBarrier) < previousCount {
 		replica.progress.await(0)
 	}
 }
 
 // getWriteBlockedIndexes returns the entries whose transfers this region has not confirmed, in ascending order.
 func (replica *Replica) getWriteBlockedIndexes() []uint64 {
-	indexes := replica.writeLeases.GetBlockedIndexes()
+	indexes := slices.AppendSeq(replica.writeLeases.GetBlockedIndexes(), replica.claims.listBlockedIndexes())
 	for _, entry := range replica.rights.withoutBarrier {
 		indexes = append(indexes, entry.index)
 	}
@@ -212,7 +195,7 @@ func (replica *Replica) getWriteBlockedIndexes() []uint64 {
 }
 
 func (replica *Replica) pruneRights() {
-	replica.rights.tracker.Prune(replica.isTransferConfirmed)
+	replica.rights.tracker.Prune(replica.isTransferApplied)
 	maps.DeleteFunc(replica.rights.readBarriers, func(_ volume.InodeID, entry readBarrier) bool {
 		return !entry.isOutstanding(replica.appliedIndex, replica.appliedTerm)
 	})

@@ -107,6 +107,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	apply.IsUnfrozen = wasFrozen && !state.Snapshots.IsFrozen()
 	apply.finishChanges()
 	apply.updateWriteRights()
+	apply.updateTombstones()
 	return apply.Outcome
 }
 
@@ -141,7 +142,8 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 	case *metapb.Operation_Namespace:
 		context := apply.newNamespaceContext()
 		context.Session, context.Sequence, context.Predecessor = session, operation.Sequence, predecessor.GetNamespace()
-		context.QueuesIfBlocked = apply.entry.QueuesIfBlocked
+		context.QueuesIfBlocked, context.AcceptanceIndex = apply.entry.QueuesIfBlocked, operation.AcceptanceIndex
+		context.MayUndoRemoval = apply.mayUndoRemoval(operation)
 		var isBlocked bool
 		if result.Namespace, isBlocked = namespace.Apply(context, apply.store, kind.Namespace); isBlocked {
 			return Blocked

@@ -44,6 +44,9 @@ func (apply *application) applySetRecord(request *metapb.SetRecord) syscall.Errn
 	if apply.GetOwner(chain) != previousOwner {
 		apply.loseOwnership(inode, previousOwner)
 	}
+	if apply.Version.HasAcceptedCreates() && apply.IsShared(chain) != (previous.Reason == metapb.Reason_REASON_SHARED) {
+		apply.addTransfer(volume.SubtreeKey(inode), volume.AllRegions)
+	}
 	return 0
 }
 

@@ -49,6 +49,7 @@ type State struct {
 	writeRights   *lease.WriteRights
 	unsavedFiles  map[volume.InodeID]unsavedFile
 	presence      *namespace.PresenceFilter
+	tombstones    tombstoneTable
 	// parents caches the parents of existing inodes.
 	parents *simplelru.LRU[volume.InodeID, volume.InodeID]
 }
@@ -67,6 +68,10 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	tombstones, err := loadTombstoneTable(store)
+	if err != nil {
+		return nil, fmt.Errorf("shard %d: %w", shard, err)
+	}
 	regions := ownership.LoadRegions(store)
 	return &State{
 		Regions: regions,
@@ -84,6 +89,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		fenced:        loadSessionSet(store),
 		writeRights:   lease.LoadWriteRights(store),
 		unsavedFiles:  loadUnsavedFiles(store),
+		tombstones:    tombstones,
 		parents:       parents,
 		presence:      namespace.NewPresenceFilter(),
 	}, nil

@@ -34,7 +34,7 @@ func (state *State) GetWriteRight(chain Chain) lease.WriteRight {
 
 // GetNameRight returns the right to add names to the directory that chain starts with. In a shared subtree every region has it.
 func (state *State) GetNameRight(chain Chain) lease.WriteRight {
-	if _, record := state.Records.Find(chain); record.Reason == metapb.Reason_REASON_SHARED {
+	if state.IsShared(chain) {
 		return lease.WriteRight{Mode: lease.ModeAppend, Regions: volume.AllRegions}
 	}
 	return state.GetWriteRight(chain)
@@ -113,6 +113,9 @@ func (apply *application) followMove(change Change) {
 	_, isStored := apply.writeRights.Get(change.Key.Inode)
 	if owner := apply.GetOwner(change.Chain); owner != apply.GetOwner(chain) && (!isStored || change.Key.Kind == volume.KindSubtree) {
 		transfer.Regions = transfer.Regions.With(owner)
+	}
+	if change.Key.Kind == volume.KindSubtree && apply.Version.HasAcceptedCreates() && apply.IsShared(chain) != apply.IsShared(change.Chain) {
+		transfer.Regions = volume.AllRegions
 	}
 	apply.Transfers = append(apply.Transfers, transfer)
 }

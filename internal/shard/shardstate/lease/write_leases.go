@@ -20,14 +20,12 @@ const (
 type WriteRequest struct {
 	Holder *Holder
 	Mode   metapb.WriteMode
-	// Key is an inode, or a name that is about to be added. See FollowCreate.
+	// Key is an inode, or zero for an unbound lease.
 	Key volume.Key
 	// IsTransient ends the lease right after its grant. An operation that commits before it returns needs no more. OnGrant may set it.
 	IsTransient bool
 	// Condition holds the confirmations of the regions that had the right before.
 	Condition Condition
-	// Right is the mode of the region's right to Key.Inode on which the lease relies.
-	Right metapb.WriteMode
 	// OnGrant and OnRecall tell the client, in this order. OnCancel is called instead if the request must start again.
 	OnGrant, OnRecall func(*WriteLease)
 	OnCancel          func()
@@ -72,22 +70,19 @@ func (lease *WriteLease) conflictsWith(other *WriteLease) bool {
 //
 // Leases only keep commits from failing. It is the token that keeps a late commit from undoing a later change.
 type WriteLeases struct {
-	subleases           *Subleases
-	isMet               func(Requirement) bool
-	isReservedElsewhere func(volume.Key) bool
+	subleases *Subleases
+	isMet     func(Requirement) bool
 	// queues holds the leases of each key in the order of their tokens. The granted ones come first.
 	queues   KeyMap[[]*WriteLease]
 	byHolder map[*Holder]*holderLeases
-	// names holds the leases of names by directory.
-	names map[volume.InodeID][]*WriteLease
+	// unbound holds the leases of AddUnbound by token. They are in no queue.
+	unbound map[uint64]*WriteLease
 	// unconfirmed holds the first waiting lease of each queue, if it waits for another region.
 	unconfirmed []*WriteLease
 	recalled    map[*WriteLease]struct{}
 	// blockCounts counts the leases that each entry waits for.
 	blockCounts map[uint64]int
-	// reserving holds the leases whose names are reserved.
-	reserving []*WriteLease
-	// isUnblocked is set when an entry stops waiting, or a reservation ends.
+	// isUnblocked is set when an entry stops waiting.
 	isUnblocked bool
 	lastToken   uint64
 }
@@ -99,17 +94,42 @@ type holderLeases struct {
 }
 
 // NewWriteLeases returns an empty table whose leases end with the subleases of their holders.
-// isMet evaluates conditions, and isReservedElsewhere reports whether another region has reserved a key.
-func NewWriteLeases(subleases *Subleases, isMet func(Requirement) bool, isReservedElsewhere func(volume.Key) bool) *WriteLeases {
+// isMet evaluates conditions.
+func NewWriteLeases(subleases *Subleases, isMet func(Requirement) bool) *WriteLeases {
 	return &WriteLeases{
-		subleases: subleases, isMet: isMet, isReservedElsewhere: isReservedElsewhere,
-		byHolder: map[*Holder]*holderLeases{}, names: map[volume.InodeID][]*WriteLease{},
+		subleases: subleases, isMet: isMet,
+		byHolder: map[*Holder]*holderLeases{}, unbound: map[uint64]*WriteLease{},
 		recalled: map[*WriteLease]struct{}{}, blockCounts: map[uint64]int{},
 	}
 }
 
 // Add queues request. The region must have the right to grant it in the state at appliedIndex.
 func (table *WriteLeases) Add(request WriteRequest, appliedIndex uint64, now time.Time) {
+	table.enqueue(table.newLease(request, appliedIndex, now), now)
+}
+
+// AddUnbound grants an exclusive lease of a file that the holder is about to create, and whose number only Bind tells.
+func (table *WriteLeases) AddUnbound(request WriteRequest, appliedIndex uint64, now time.Time) {
+	added := table.newLease(request, appliedIndex, now)
+	table.unbound[added.Token] = added
+	table.grant(added)
+}
+
+// Bind makes the unbound lease of holder with this token, if there is one, that of the new file inode.
+func (table *WriteLeases) Bind(holder *Holder, token uint64, inode volume.InodeID, now time.Time) {
+	if bound := table.unbound[token]; bound != nil && bound.Holder == holder && len(table.queues.Get(volume.InodeKey(inode))) == 0 {
+		delete(table.unbound, token)
+		bound.Key = volume.InodeKey(inode)
+		table.enqueue(bound, now)
+	}
+}
+
+func (table *WriteLeases) enqueue(added *WriteLease, now time.Time) {
+	appendToList(&table.queues, added.Key, added)
+	table.advance(added.Key, now)
+}
+
+func (table *WriteLeases) newLease(request WriteRequest, appliedIndex uint64, now time.Time) *WriteLease {
 	holder := request.Holder
 	// Other regions issued their tokens for the key at lower indexes, and will issue the next at higher ones.
 	table.lastToken = max(table.lastToken+1, volume.GetFirstWriteToken(appliedIndex))
@@ -118,25 +138,15 @@ func (table *WriteLeases) Add(request WriteRequest, appliedIndex uint64, now tim
 		table.byHolder[holder] = &holderLeases{byID: map[uint64]*WriteLease{}, epoch: holder.epoch}
 	}
 	table.byHolder[holder].byID[added.ID] = added
-	if key := added.Key; key.Kind == volume.KindName {
-		table.names[key.Inode] = append(table.names[key.Inode], added)
-	}
-	appendToList(&table.queues, added.Key, added)
 	if len(table.byHolder[holder].byID) > MaxHolderWriteLeaseCount {
 		table.RecallLease(added, now)
 	}
-	table.advance(added.Key, now)
+	return added
 }
 
-// IsGrantable reports whether Add would grant request at once, and recall nothing.
-func (table *WriteLeases) IsGrantable(request WriteRequest) bool {
-	return len(table.queues.Get(request.Key)) == 0 && !slices.ContainsFunc(request.Condition, func(requirement Requirement) bool { return !table.isMet(requirement) }) &&
-		!table.isReservedElsewhere(request.Key) && (table.byHolder[request.Holder] == nil || len(table.byHolder[request.Holder].byID) < MaxHolderWriteLeaseCount)
-}
-
-// Find returns the leases of a file, or of the names in a directory.
+// Find returns the leases of a file.
 func (table *WriteLeases) Find(inode volume.InodeID) []*WriteLease {
-	return slices.Concat(table.queues.Get(volume.InodeKey(inode)), table.names[inode])
+	return slices.Clone(table.queues.Get(volume.InodeKey(inode)))
 }
 
 // All iterates over the leases in the order of their tokens.
@@ -168,38 +178,12 @@ func (table *WriteLeases) EndIf(isObsolete func(*WriteLease) bool, now time.Time
 	table.end(table.Select(func(lease *WriteLease) bool { return lease.IsGranted && isObsolete(lease) }), now)
 }
 
-// FollowCreate moves the lease with this token from name to the file that has just been created under it.
-// If inode is 0, the create has failed and the lease ends.
-//
-// The creator's region has the right to that file, so no transfer waits for the lease any more. It must not: the commit is
-// answered only after other mounts have dropped names, and one that waits for the directory's right holds the lock that this needs.
-func (table *WriteLeases) FollowCreate(name volume.Key, session volume.SessionID, token uint64, inode volume.InodeID, now time.Time) {
-	for _, lease := range table.queues.Get(name) {
-		if lease.Token == token && lease.GetSession() == session && lease.IsGranted {
-			if inode == 0 {
-				// A lock on the failed file must be known to be lost before another client can lock the name.
-				if lease.LockEnrollment == 0 {
-					table.end([]*WriteLease{lease}, now)
-				}
-				return
-			}
-			table.dequeue(lease)
-			table.unblock(lease)
-			lease.Key, lease.Right = volume.InodeKey(inode), ModeExclusive
-			appendToList(&table.queues, lease.Key, lease)
-			table.advance(name, now)
-			return
-		}
-	}
-}
-
-// Recall makes the entry at index wait until lease has ended, unless its name can be reserved instead.
+// Recall makes the entry at index wait until lease has ended.
 func (table *WriteLeases) Recall(lease *WriteLease, index uint64, now time.Time) {
 	if !slices.Contains(lease.blockedIndexes, index) {
 		lease.blockedIndexes = append(lease.blockedIndexes, index)
 		table.blockCounts[index]++
 	}
-	table.reserveName(lease)
 	table.RecallLease(lease, now)
 }
 
@@ -211,7 +195,7 @@ func (table *WriteLeases) GetBlockedIndexes() []uint64 {
 	return listIndexes(table.blockCounts)
 }
 
-// TakeUnblocked reports whether an entry has stopped waiting, or a reservation has ended, since the last call.
+// TakeUnblocked reports whether an entry has stopped waiting since the last call.
 func (table *WriteLeases) TakeUnblocked() (isUnblocked bool) {
 	isUnblocked, table.isUnblocked = table.isUnblocked, false
 	return isUnblocked
@@ -254,15 +238,13 @@ func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 		}
 	}
 	for _, lease := range sortLeases(expiredLeases) {
-		if lease.Key.Kind == volume.KindInode || table.reserveName(lease) {
-			table.unblockTransfers(lease)
-		}
+		table.unblockTransfers(lease)
 	}
 	return revoked
 }
 
 // unblockTransfers lets rights move past an expired lease with locks, since one transfer may cover a whole subtree.
-// The lease stays queued, which is enough to exclude other locks: no other replica grants any on its file or name.
+// The lease stays queued, which is enough to exclude other locks: no other replica grants any on its file.
 func (table *WriteLeases) unblockTransfers(expired *WriteLease) {
 	table.unblock(expired)
 	table.cancel(slices.DeleteFunc(slices.Clone(table.queues.Get(expired.Key)), func(lease *WriteLease) bool {
@@ -337,7 +319,7 @@ func (table *WriteLeases) advance(key volume.Key, now time.Time) {
 		if hasConflict {
 			return
 		}
-		if next.Condition = slices.DeleteFunc(next.Condition, table.isMet); len(next.Condition) > 0 || table.isReservedElsewhere(key) {
+		if next.Condition = slices.DeleteFunc(next.Condition, table.isMet); len(next.Condition) > 0 {
 			if !slices.Contains(table.unconfirmed, next) {
 				table.unconfirmed = append(table.unconfirmed, next)
 			}
@@ -368,7 +350,11 @@ func (table *WriteLeases) RecallLease(lease *WriteLease, now time.Time) {
 }
 
 func (table *WriteLeases) remove(lease *WriteLease) {
-	table.dequeue(lease)
+	if lease.Key.Inode == 0 {
+		delete(table.unbound, lease.Token)
+	} else {
+		removeFromList(&table.queues, lease.Key, lease)
+	}
 	leases := table.byHolder[lease.Holder]
 	if delete(leases.byID, lease.ID); len(leases.byID) == 0 {
 		delete(table.byHolder, lease.Holder)
@@ -385,12 +371,4 @@ func (table *WriteLeases) unblock(lease *WriteLease) {
 		}
 	}
 	lease.blockedIndexes = nil
-}
-
-func (table *WriteLeases) dequeue(lease *WriteLease) {
-	removeFromList(&table.queues, lease.Key, lease)
-	if lease.Key.Kind == volume.KindName {
-		removeFromIndex(table.names, lease.Key.Inode, lease)
-		table.endReservation(lease)
-	}
 }

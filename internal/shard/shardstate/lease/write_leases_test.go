@@ -18,8 +18,6 @@ type writeFixture struct {
 	subleases      *lease.Subleases
 	table          *lease.WriteLeases
 	confirmedIndex uint64
-	// reservedName is reserved by another region.
-	reservedName volume.Key
 }
 
 // writeOutcome is what the client of one request has received.
@@ -32,7 +30,7 @@ type writeOutcome struct {
 func newWriteFixture() *writeFixture {
 	f := &writeFixture{subleases: lease.NewSubleases()}
 	isMet := func(requirement lease.Requirement) bool { return requirement.Index <= f.confirmedIndex }
-	f.table = lease.NewWriteLeases(f.subleases, isMet, func(key volume.Key) bool { return key == f.reservedName })
+	f.table = lease.NewWriteLeases(f.subleases, isMet)
 	return f
 }
 
@@ -135,24 +133,24 @@ func TestDisconnectedHolderKeepsOnlyItsGrantedLeases(t *testing.T) {
 	require.NotNil(t, last.granted)
 }
 
-func TestLeaseOfACreateCoversTheNameUntilItIsCommitted(t *testing.T) {
+func TestUnboundLeaseCoversItsFileOnceItIsBound(t *testing.T) {
 	f := newWriteFixture()
-	name := volume.NameKey(volume.RootInode, "file")
-	creator := f.add(f.connect(1), lease.WriteRequest{Key: name})
-	renamer := f.add(f.connect(2), lease.WriteRequest{Key: name, IsTransient: true})
-	require.True(t, creator.isRecalled)
-	require.Nil(t, renamer.granted)
+	client, other := f.connect(1), f.connect(2)
+	var creator *lease.WriteLease
+	isRecalled := false
+	f.table.AddUnbound(lease.WriteRequest{
+		Holder: client.holder, OnGrant: func(granted *lease.WriteLease) { creator = granted }, OnRecall: func(*lease.WriteLease) { isRecalled = true },
+	}, 1, startTime)
+	f.table.Bind(other.holder, creator.Token, leasedFile, startTime)
+	require.Empty(t, f.table.Find(leasedFile))
 
-	f.table.Recall(creator.granted, 5, startTime)
-	f.table.FollowCreate(name, 1, creator.granted.Token, leasedFile, startTime)
-	require.NotNil(t, renamer.granted)
-	require.Empty(t, f.table.Find(volume.RootInode))
-	require.Empty(t, f.table.GetBlockedIndexes())
-	writer := f.add(f.connect(3), lease.WriteRequest{})
+	f.table.Bind(client.holder, creator.Token, leasedFile, startTime)
+	writer := f.add(other, lease.WriteRequest{})
+	require.True(t, isRecalled)
 	require.Nil(t, writer.granted)
 	f.table.CancelWaiting()
 	require.True(t, writer.isCancelled)
-	require.Equal(t, []*lease.WriteLease{creator.granted}, f.table.Find(leasedFile))
+	require.Equal(t, []*lease.WriteLease{creator}, f.table.Find(leasedFile))
 }
 
 func TestExtendedRightKeepsWhatIsCompatible(t *testing.T) {

@@ -26,6 +26,8 @@ type claimChecker struct {
 	// waiter is nil unless an earlier attempt of the operation was blocked.
 	waiter *metapb.Waiter
 	class  metapb.WaitClass
+	// passesWaiters is set for an accepted create.
+	passesWaiters bool
 
 	// A blocked operation is queued as claimant for the checked claims.
 	claimant *metapb.Claimant
@@ -92,7 +94,7 @@ func (checker *claimChecker) findConflicts(claimant *metapb.Claimant, current cl
 			found.isBlocked, found.requiresOrder = true, found.requiresOrder || other != nil && !isOwnEarlier
 		}
 	}
-	if hasOwnReservation {
+	if hasOwnReservation || checker.passesWaiters {
 		return found
 	}
 	found.isReserved = found.isReserved || current.key.Kind == volume.KindName && checker.hasEarlierWaiter(current.key, waitReservation)

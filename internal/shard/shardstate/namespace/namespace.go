@@ -51,6 +51,9 @@ type Context struct {
 	Sequence uint64
 	// Predecessor is the result of the operation's predecessor, if it has one.
 	Predecessor *metapb.NamespaceResult
+	// AcceptanceIndex is that of the operation. MayUndoRemoval is set if the name of its create may have been removed since.
+	AcceptanceIndex uint64
+	MayUndoRemoval  bool
 	// QueuesIfBlocked makes a blocked operation a waiter.
 	QueuesIfBlocked bool
 	// IsFenced reports whether the shard refuses all further operations of a session.

@@ -189,6 +189,11 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 	if !m.isLocal(directoryID) || !m.isLocal(volume.InodeID(write.Inode)) {
 		return writeTarget{}, syscall.EINVAL
 	}
+	if m.MayUndoRemoval {
+		return writeTarget{}, syscall.ECANCELED
+	}
+	// No operation was queued for these keys at the acceptance. A later one may wait for a transfer, which waits for this create.
+	m.checker.passesWaiters = m.AcceptanceIndex != 0
 	if errno := m.checkClaims(nil, newEntryClaims(directoryID, string(create.Name), true)...); errno != 0 {
 		return writeTarget{}, errno
 	}

@@ -10,14 +10,14 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// UnleasedTarget is a file that an operation changes, or a name that it adds, without a write lease.
+// UnleasedTarget is a file that an operation changes without a write lease.
 type UnleasedTarget struct {
 	Key volume.Key
 	// Write is set if it changes the file, and needs a fence.
 	Write *metapb.Write
 }
 
-// ListUnleasedTargets returns the files and names of shard for which operation must recall other sessions' write leases.
+// ListUnleasedTargets returns the files of shard for which operation must recall other sessions' write leases.
 func ListUnleasedTargets(store kv.Reader, shard volume.ShardID, operation *metapb.NamespaceOperation) (targets []UnleasedTarget) {
 	add := func(key volume.Key, write *metapb.Write) {
 		if key.Inode != 0 && key.Inode.Shard() == shard {
@@ -25,9 +25,7 @@ func ListUnleasedTargets(store kv.Reader, shard volume.ShardID, operation *metap
 		}
 	}
 	switch write := operation.GetWrite(); {
-	case write == nil || write.Fence != nil:
-	case write.Create != nil:
-		add(volume.NameKey(volume.InodeID(write.Create.Directory), string(write.Create.Name)), nil)
+	case write == nil || write.Fence != nil || write.Create != nil:
 	case needsLease(write):
 		add(volume.InodeKey(volume.InodeID(write.Inode)), write)
 	}
@@ -36,11 +34,9 @@ func ListUnleasedTargets(store kv.Reader, shard volume.ShardID, operation *metap
 		if step.GetInode() == 0 || posix.IsCheckOnly(step) {
 			continue
 		}
-		name := volume.NameKey(volume.InodeID(step.Directory), string(step.Name))
-		add(name, nil)
 		// A file must not appear without the data written so far.
 		inode := volume.InodeID(step.Inode)
-		if step.ExpectedInode != 0 || step.ReplacesAnyLocalFile && loadEntry(store, name.Inode, name.Name).Inode != 0 {
+		if step.ExpectedInode != 0 || step.ReplacesAnyLocalFile && loadEntry(store, volume.InodeID(step.Directory), string(step.Name)).Inode != 0 {
 			add(volume.InodeKey(inode), nil)
 		} else if file := readInode(store, inode); file != nil && len(file.listBlockingWriters(false)) > 0 {
 			add(volume.InodeKey(inode), nil)
@@ -104,6 +100,7 @@ func (m *mutation) accountCreate(directory *inodeRecord, write *metapb.Write) {
 	explicit, modifyTime := directory.LastChange, directory.Attributes.ModifyTime
 	isEarlierCreate := write.Fence.GetIsBuffered() && explicit.GetToken() > write.Fence.GetToken() &&
 		!isEarlier(directory.Attributes.ChangeTime, write.Attributes.GetAccessTime())
+	isEarlierCreate = isEarlierCreate || m.AcceptanceIndex != 0 && explicit.GetToken() > volume.GetFirstWriteToken(m.AcceptanceIndex)
 	m.accountEntry(directory, 0, syscall.S_IFREG)
 	if isEarlierCreate {
 		directory.LastChange, directory.Attributes.ModifyTime = explicit, modifyTime
