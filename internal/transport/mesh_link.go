@@ -16,12 +16,16 @@ import (
 // steps double, one per round trip as in slow start, so messages wait for at most one step.
 const firstPaddingSize, lastPaddingSize = 16 << 10, 512 << 10
 
-// Each shard reports its progress after each batch of entries. The interval lets all shards share one frame.
-var linkLimits = SenderLimits{QueueSize: 32 << 20, BatchSize: 256 << 10, MinInterval: time.Millisecond}
+var linkLimits = SenderLimits{QueueSize: 32 << 20, BatchSize: 256 << 10}
+
+// urgentFlushInterval is the SenderLimits.MinInterval of urgent links. Each shard reports
+// its progress after each batch of entries, and the interval lets all shards share one frame.
+const urgentFlushInterval = 2 * time.Millisecond
 
 // meshLink is the outgoing stream of one urgency to one node.
 type meshLink struct {
-	peer *meshPeer
+	peer   *meshPeer
+	limits SenderLimits
 	// sender belongs to the current attempt to open the stream. Its queue is
 	// discarded with the stream. A nil item represents a ping.
 	sender atomic.Pointer[Sender[*meshpb.Message]]
@@ -38,14 +42,15 @@ type meshLink struct {
 	lastSequence uint64
 }
 
-func newMeshLink(peer *meshPeer) *meshLink {
-	link := &meshLink{peer: peer}
+func newMeshLink(peer *meshPeer, minFlushInterval time.Duration) *meshLink {
+	link := &meshLink{peer: peer, limits: linkLimits}
+	link.limits.MinInterval = minFlushInterval
 	link.resetQueue()
 	return link
 }
 
 func (link *meshLink) resetQueue() {
-	link.sender.Store(NewSender(linkLimits, func(message *meshpb.Message) int { return len(message.GetPayload()) }))
+	link.sender.Store(NewSender(link.limits, func(message *meshpb.Message) int { return len(message.GetPayload()) }))
 }
 
 func (link *meshLink) enqueue(message *meshpb.Message) bool {

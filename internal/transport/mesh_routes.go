@@ -63,7 +63,7 @@ type meshPeer struct {
 
 func newMeshPeer(mesh *Mesh, member *clusterpb.Node) *meshPeer {
 	peer := &meshPeer{mesh: mesh, node: volume.NodeID(member.GetId()), name: member.GetName(), region: volume.Region(member.GetRegion())}
-	peer.urgent, peer.normal = newMeshLink(peer), newMeshLink(peer)
+	peer.urgent, peer.normal = newMeshLink(peer, urgentFlushInterval), newMeshLink(peer, 0)
 	return peer
 }
 

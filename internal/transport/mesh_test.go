@@ -69,6 +69,31 @@ func TestMeshDeliversEverythingOnAStableNetwork(t *testing.T) {
 	})
 }
 
+func TestFrequentUrgentMessagesShareFramesAndOthersDoNotWait(t *testing.T) {
+	for channel, maxDelay := range map[Channel]time.Duration{1: 0, Urgent | 1: urgentFlushInterval} {
+		runWithFixture(t, func(t *testing.T, nodes *fixture) {
+			const messageCount, interval, transitTime = 1000, 100 * time.Microsecond, 15 * time.Millisecond
+			time.Sleep(2 * time.Second)
+			arrivals := make(chan time.Time, messageCount)
+			nodes.meshes[west].Handle(channel, func(volume.NodeID, []byte) { arrivals <- time.Now() })
+			start := time.Now()
+			for range messageCount {
+				nodes.meshes[east].Send(west, channel, nil)
+				time.Sleep(interval)
+			}
+			arrivalTimes := map[time.Time]bool{}
+			for index := range messageCount {
+				arrivalTime := <-arrivals
+				require.LessOrEqual(t, arrivalTime.Sub(start), time.Duration(index)*interval+transitTime+maxDelay)
+				arrivalTimes[arrivalTime] = true
+			}
+			if maxDelay > 0 {
+				require.LessOrEqual(t, len(arrivalTimes), int(messageCount*interval/maxDelay)+flushBurstCount+1)
+			}
+		})
+	}
+}
+
 func TestMeshRelaysAroundAFailedLink(t *testing.T) {
 	for _, target := range []string{"east-west", "east>west", "west>east"} {
 		for _, channel := range []Channel{1, Urgent | 1} {
