@@ -85,6 +85,7 @@ func (g *generator) newEntry() *metapb.LogEntry {
 	case kind < 68:
 		entry.Kind = &metapb.LogEntry_Operation{Operation: g.newOperation()}
 		entry.IsWriteRightIdle, entry.ClientRegion = g.IntN(4) == 0, pickRarely(g, 4, new(g.Uint32N(4)), nil)
+		entry.RequestsFileDelegation = entry.GetOperation().GetLock() != nil && g.IntN(2) == 0
 		entry.QueuesIfBlocked = g.IntN(2) == 0
 		if blocked := g.blockedOperations[g.session]; g.isWaiter(blocked) && g.IntN(8) == 0 {
 			entry.Kind = &metapb.LogEntry_Operation{Operation: blocked.CloneVT()}

@@ -125,7 +125,7 @@ func (generator *entryGenerator) drawStep() (*metapb.EntryStep, *metapb.Director
 func (generator *entryGenerator) drawChange() *metapb.LogEntry {
 	step, entry := generator.drawStep()
 	inode := generator.index
-	switch generator.random.IntN(6) {
+	switch generator.random.IntN(8) {
 	case 0:
 		step.Inode, step.Type = inode, syscall.S_IFDIR
 		return generator.newTransaction(&metapb.Attributes{Inode: inode, Mode: syscall.S_IFDIR}, step)
@@ -135,6 +135,8 @@ func (generator *entryGenerator) drawChange() *metapb.LogEntry {
 		target, _ := generator.drawStep()
 		target.Inode, target.Type = entry.GetInode(), entry.GetType()
 		return generator.newTransaction(nil, step, target)
+	case 4, 5:
+		return generator.newEmptyCreate(step.Directory, step.Name)
 	default:
 		return generator.newAppend(inode, &metapb.Create{Directory: step.Directory, Name: step.Name})
 	}
