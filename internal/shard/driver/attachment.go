@@ -9,6 +9,9 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
+// minAdvanceInterval is a few times as long as the Advance of a busy replica.
+const minAdvanceInterval = 100 * time.Microsecond
+
 // Attachment is one client's use of one replica. Its methods must be called one at a time.
 // None waits for the driver's mutex, so a busy shard delays neither the stream's heartbeats nor its other shards.
 type Attachment struct {
@@ -22,8 +25,9 @@ type Attachment struct {
 }
 
 // Attach connects a client in region to the replica.
-func (driver *Driver) Attach(connection shard.Connection, region volume.Region) *Attachment {
-	attachment := &Attachment{driver: driver, connection: connection, attached: shard.NewAttachment(connection, region)}
+func (driver *Driver) Attach(connection Connection, region volume.Region) *Attachment {
+	attached := shard.NewAttachment(&heldConnection{Connection: connection, mutex: &driver.mu}, region)
+	attachment := &Attachment{driver: driver, connection: connection, attached: attached}
 	driver.submit(func(time.Time) { attachment.getAttachedLocked() })
 	return attachment
 }
@@ -57,15 +61,20 @@ func (attachment *Attachment) Acknowledge(ids []uint64) {
 	driver.submit(func(now time.Time) { driver.replica.Acknowledge(attachment.getAttachedLocked(), ids, now) })
 }
 
-// submit runs event now if the replica is idle, and otherwise leaves it to the driver's goroutine.
-// That goroutine advances in either case, so that the events of many clients share one pass over the held answers.
+// submit runs event now if the replica is idle, and otherwise leaves it to the driver's task.
+// Within minAdvanceInterval of the last Advance that task also advances, so that many clients share one pass over the held answers.
 func (driver *Driver) submit(event func(now time.Time)) {
 	if !driver.mu.TryLock() {
 		driver.inbox.update(func() { driver.inbox.clientEvents = append(driver.inbox.clientEvents, event) })
 		return
 	}
 	defer driver.mu.Unlock()
-	if event(time.Now()); driver.replica.IsAdvanceDue() {
+	now := time.Now()
+	switch event(now); {
+	case !driver.replica.IsAdvanceDue():
+	case now.Sub(driver.advanceTime) >= minAdvanceInterval:
+		driver.advanceLocked(now)
+	default:
 		driver.inbox.wake()
 	}
 }
@@ -77,7 +86,7 @@ func (attachment *Attachment) Serve(request *metapb.Request) {
 	}
 }
 
-// Enqueue starts request on the driver's goroutine, after the client's earlier operations. Its response is sent on the connection.
+// Enqueue starts request in the driver's task, after the client's earlier operations. Its response is sent on the connection.
 func (attachment *Attachment) Enqueue(request *metapb.Request) {
 	driver := attachment.driver
 	if !driver.inbox.addCall(&call{attachment, request, time.Now()}) {

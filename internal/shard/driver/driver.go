@@ -1,5 +1,5 @@
 // Package driver runs a shard.Replica in a node. It supplies what that type lacks:
-// mutual exclusion, the clock, a goroutine for timers and queued events, and the flushes of its store.
+// mutual exclusion, the clock, a task for timers and queued events, and the flushes of its store.
 package driver
 
 import (
@@ -27,17 +27,21 @@ type Driver struct {
 	report atomic.Pointer[shard.Report]
 	inbox  inbox
 	closed chan struct{}
-	done   chan struct{}
+	// timer schedules the inbox's task with isTickDue set.
+	timer     *time.Timer
+	isTickDue atomic.Bool
 
 	// applyMu is held throughout a batch, which releases mu between its entries. No flush may start then. It is taken before mu.
 	applyMu sync.Mutex
 	// mu guards the remaining fields. It is held while the store is read, and never while waiting for another goroutine.
-	mu      sync.Mutex
+	mu      replicaMutex
 	replica *shard.Replica
 	// store is that of the replica. It is nil until Restore, while a snapshot is installed, and after Close.
 	store      *kv.Cache
 	flush      flushState
 	reportTime time.Time
+	// advanceTime is that of the last Advance.
+	advanceTime time.Time
 }
 
 // New starts the replica of group, and sets environment.Propose. fail stops the node because of a state that this release cannot run on.
@@ -48,12 +52,16 @@ func New(group raftgroup.Group, environment shard.Environment, fail func(err err
 		id: id, group: group, metrics: environment.Metrics, fail: fail,
 		inbox:   newInbox(),
 		closed:  make(chan struct{}),
-		done:    make(chan struct{}),
 		replica: shard.NewReplica(id, rand.Uint64(), environment),
 		flush:   newFlushState(),
 	}
 	driver.liveness = driver.replica.GetLiveness()
-	go driver.run()
+	driver.inbox.task = group.NewTask(driver.run)
+	driver.timer = time.AfterFunc(0, func() {
+		driver.isTickDue.Store(true)
+		driver.inbox.wake()
+	})
+	driver.inbox.task.Start()
 	return driver
 }
 
@@ -92,7 +100,8 @@ func (driver *Driver) OnRoleChange(role raftgroup.Role) {
 func (driver *Driver) Close() {
 	driver.Suspend()
 	close(driver.closed)
-	<-driver.done
+	driver.inbox.task.Stop()
+	driver.timer.Stop()
 }
 
 // handle runs event on the caller's goroutine, and advances the replica.
@@ -117,6 +126,7 @@ func (driver *Driver) handleWithState(event func(now time.Time)) (err error) {
 }
 
 func (driver *Driver) advanceLocked(now time.Time) {
+	driver.advanceTime = now
 	driver.replica.Advance(now)
 	if driver.replica.HasRevalidations() {
 		driver.inbox.wake()
@@ -125,18 +135,9 @@ func (driver *Driver) advanceLocked(now time.Time) {
 
 // run handles the timers, and the events of callers that must not wait for the mutex.
 func (driver *Driver) run() {
-	defer close(driver.done)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-driver.closed:
-			return
-		case <-driver.inbox.signal:
-			driver.processInbox()
-		case <-timer.C:
-			timer.Reset(time.Until(driver.tick()))
-		}
+	driver.processInbox()
+	if driver.isTickDue.Swap(false) {
+		driver.timer.Reset(time.Until(driver.tick()))
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/process/workpool"
 	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/shard/fairqueue"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
@@ -31,7 +31,8 @@ type inbox struct {
 	clientEvents []func(now time.Time)
 	// scans holds listings. They can cost a thousand times as much as other calls, so they queue apart.
 	calls, scans fairqueue.Queue[*call]
-	signal       chan struct{}
+	// task runs Driver.run.
+	task *workpool.Task
 }
 
 // call is a request that has not reached the replica.
@@ -42,7 +43,7 @@ type call struct {
 }
 
 func newInbox() inbox {
-	return inbox{calls: fairqueue.New[*call](maxQueuedLoad, 1), scans: fairqueue.New[*call](maxQueuedLoad, 1), signal: make(chan struct{}, 1)}
+	return inbox{calls: fairqueue.New[*call](maxQueuedLoad, 1), scans: fairqueue.New[*call](maxQueuedLoad, 1)}
 }
 
 func (box *inbox) update(change func()) {
@@ -52,9 +53,7 @@ func (box *inbox) update(change func()) {
 	box.wake()
 }
 
-func (box *inbox) wake() {
-	wait.Notify(box.signal)
-}
+func (box *inbox) wake() { box.task.Schedule() }
 
 func (box *inbox) addCall(current *call) (isAdded bool) {
 	queue, flow, size := &box.calls, &current.attachment.calls, current.request.SizeVT()
@@ -117,6 +116,7 @@ func (driver *Driver) processInbox() {
 	for _, event := range clientEvents {
 		event(now)
 	}
+	driver.advanceTime = now
 	replica.Advance(now)
 	driver.runTimeSliceLocked(timeSliceDuration, func(now time.Time) bool { return driver.serveNextLocked(&box.calls, now) })
 	driver.runTimeSliceLocked(timeSliceDuration, func(now time.Time) bool { return driver.serveNextLocked(&box.scans, now) })
@@ -127,7 +127,10 @@ func (driver *Driver) processInbox() {
 func (driver *Driver) runTimeSliceLocked(duration time.Duration, runEvent func(now time.Time) bool) {
 	start := time.Now()
 	now := start
-	for runEvent(now) {
+	if !runEvent(now) {
+		return
+	}
+	for isBusy := true; isBusy; isBusy = runEvent(now) {
 		if now = time.Now(); now.Sub(start) >= duration {
 			driver.inbox.wake()
 			break

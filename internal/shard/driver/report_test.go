@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/workpool"
 	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -22,6 +23,8 @@ type leaderlessGroup struct{ raftgroup.Group }
 
 func (leaderlessGroup) ID() raftgroup.GroupID { return 0 }
 func (leaderlessGroup) Propose([]byte) error  { return raftgroup.ErrNoLeader }
+
+func (leaderlessGroup) NewTask(run func()) *workpool.Task { return new(workpool.Pool).NewTask(run) }
 
 // GetReport would deadlock if it waited for the replica.
 func TestBusyReplicaReturnsItsLastReport(t *testing.T) {

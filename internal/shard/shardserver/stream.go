@@ -1,9 +1,11 @@
 package shardserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,6 +87,7 @@ func (service *metadataService) Attach(server metapb.Metadata_AttachServer) erro
 		attachments: map[volume.ShardID]*driver.Attachment{},
 	}
 	stream.backlog.GetQueuedSize = stream.sender.GetQueuedSize
+	stream.sender.AllowInline(server.Context())
 	// Recv and Send both return once this handler has.
 	go func() { cancel(stream.receive(frame, server)) }()
 	go func() {
@@ -163,19 +166,19 @@ func (stream *clientStream) getAttachment(id volume.ShardID) *driver.Attachment 
 	return attachment
 }
 
+// acknowledge reorders ids, and gives parts of it to the replicas.
 func (stream *clientStream) acknowledge(ids []uint64) {
-	if len(ids) == 0 {
-		return
-	}
-	idsByShard := map[volume.ShardID][]uint64{}
-	for _, id := range ids {
-		shardID := volume.ShardID(id % (1 << shardBits))
-		idsByShard[shardID] = append(idsByShard[shardID], id)
-	}
-	for shardID, shardIDs := range idsByShard {
-		if attachment := stream.attachments[shardID]; attachment != nil {
-			attachment.Acknowledge(shardIDs)
+	getShard := func(id uint64) volume.ShardID { return volume.ShardID(id % (1 << shardBits)) }
+	slices.SortStableFunc(ids, func(left, right uint64) int { return cmp.Compare(getShard(left), getShard(right)) })
+	for len(ids) > 0 {
+		count := 1
+		for count < len(ids) && getShard(ids[count]) == getShard(ids[0]) {
+			count++
 		}
+		if attachment := stream.attachments[getShard(ids[0])]; attachment != nil {
+			attachment.Acknowledge(ids[:count])
+		}
+		ids = ids[count:]
 	}
 }
 
@@ -188,6 +191,8 @@ func (stream *clientStream) renew(heartbeat *metapb.Heartbeat) {
 			}
 		}
 	}
+	stream.sender.Hold()
+	defer stream.sender.Release()
 	stream.send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_HeartbeatReply{HeartbeatReply: reply}})
 }
 
@@ -216,4 +221,14 @@ func (connection shardConnection) NextID() uint64 {
 
 func (connection shardConnection) Send(message *metapb.ServerMessage) {
 	connection.stream.send(message)
+}
+
+func (connection shardConnection) Hold() { connection.stream.sender.Hold() }
+
+func (connection shardConnection) Release(mayWrite bool) {
+	if mayWrite {
+		connection.stream.sender.ReleaseSingle()
+	} else {
+		connection.stream.sender.ReleaseLater()
+	}
 }

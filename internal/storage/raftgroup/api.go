@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/process/workpool"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -93,7 +94,7 @@ type Role struct {
 func (role Role) ShouldServe() bool { return role.IsAssigned && !role.IsDegraded }
 
 // StateMachine is the replicated state of one group. Its methods are called
-// one at a time, on one goroutine per group. Close follows a panic of any of them, so it must leave no lock held.
+// one at a time. Close follows a panic of any of them, so it must leave no lock held.
 type StateMachine interface {
 	// Restore loads the state at appliedIndex from store, which is also
 	// Group.GetReader. It is called at start and after each Suspend. A new
@@ -157,6 +158,8 @@ type Group interface {
 	GetReader() kv.Reader
 	// NewSnapshot returns a view of the stored state, which the caller must close.
 	NewSnapshot() Snapshot
+	// NewTask returns a task of the workers that apply the node's entries. Its machine must stop it before Close returns.
+	NewTask(run func()) *workpool.Task
 }
 
 // Factory creates the state machine of a replica. A node calls it again if

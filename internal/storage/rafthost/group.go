@@ -13,7 +13,7 @@ import (
 // resendInterval is how long Execute waits for its entry under an unchanged leader.
 const resendInterval = time.Second
 
-// groupHandle implements raftgroup.Group, by adding the stored state and blocking calls to a Handle.
+// groupHandle adds the stored state and the blocking calls of raftgroup.Group to a Handle.
 type groupHandle struct {
 	*raftgroup.Handle
 	store  *storage

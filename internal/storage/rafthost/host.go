@@ -21,6 +21,7 @@ import (
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/process/workpool"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -81,8 +82,8 @@ type Config struct {
 // Host runs the replicas that the cluster map assigns to one node.
 //
 // One event loop steps every group, so that one envelope per peer and one log
-// write carry the work of all of them. Log writes, each group's state machine
-// and snapshot transfers have their own goroutines.
+// write carry the work of all of them. Log writes and snapshot transfers have their
+// own goroutines, and the state machines share a pool of workers.
 type Host struct {
 	config *Config
 	store  *storage
@@ -97,6 +98,8 @@ type Host struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// workers run the state machines.
+	workers workpool.Pool
 
 	// events are run by the event loop.
 	events    *queue[event]

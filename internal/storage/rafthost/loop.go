@@ -72,7 +72,7 @@ func (host *Host) handleOutput(output *raftgroup.Output) {
 		host.startRunner(handle)
 	}
 	for _, task := range output.Tasks {
-		host.runners[task.Handle].tasks.push(task)
+		host.runners[task.Handle].submitTask(task)
 	}
 	for _, handle := range output.StoppedReplicas {
 		host.awaitRunner(handle)

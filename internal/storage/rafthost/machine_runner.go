@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/process/workpool"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
@@ -16,12 +17,18 @@ const (
 	checksumScanStep = 256 << 10
 )
 
-// machineRunner runs the Applier of one replica on its own goroutine. It implements raftgroup.MachineStore.
+// machineRunner runs the Applier of one replica on the Host's workers. It implements raftgroup.MachineStore and raftgroup.Group.
 type machineRunner struct {
 	*groupHandle
 	host     *Host
 	keyspace kv.Keyspace
 	tasks    *queue[raftgroup.ApplyTask]
+	// applier and taken belong to work once that has started.
+	work    *workpool.Task
+	applier *raftgroup.Applier
+	taken   []raftgroup.ApplyTask
+	// aborted is closed once the Applier must not run again.
+	aborted chan struct{}
 	// stopped is closed once the machine is closed.
 	stopped chan struct{}
 	// isScanning is set while a checksum of the state is being computed.
@@ -31,12 +38,12 @@ type machineRunner struct {
 func (host *Host) startRunner(handle *raftgroup.Handle) {
 	runner := &machineRunner{
 		groupHandle: newGroupHandle(host.store, handle), host: host, keyspace: host.store.getMachineKeyspace(handle.ID()),
-		tasks: newQueue[raftgroup.ApplyTask](), stopped: make(chan struct{}),
+		tasks: newQueue[raftgroup.ApplyTask](), aborted: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	host.runners[handle] = runner
+	runner.work, host.runners[handle] = host.workers.NewTask(runner.runTasks), runner
 	host.startGoroutine(func() {
 		defer close(runner.stopped)
-		machine := host.getFactory(handle.ID())(runner.groupHandle)
+		machine := host.getFactory(handle.ID())(runner)
 		runner.runApplier(raftgroup.NewApplier(handle, machine, runner))
 		machine.Close()
 	})
@@ -52,26 +59,43 @@ func (host *Host) awaitRunner(handle *raftgroup.Handle) {
 	})
 }
 
+// runApplier returns when the replica has stopped or applier has aborted, and applier is idle.
 func (runner *machineRunner) runApplier(applier *raftgroup.Applier) {
-	var tasks []raftgroup.ApplyTask
-	for result := applier.Restore(); ; result = applier.Run(tasks) {
-		if !result.IsEmpty() {
-			runner.reportResult(result)
-		}
-		if result.IsAborted {
-			return
-		}
-		select {
-		case <-runner.Done():
-			return
-		case <-runner.tasks.ready:
-		}
-		tasks = runner.tasks.takeAll(tasks)
+	runner.applier = applier
+	runner.handleResult(applier.Restore())
+	runner.work.Start()
+	defer runner.work.Stop()
+	select {
+	case <-runner.Done():
+	case <-runner.aborted:
 	}
 }
 
-func (runner *machineRunner) reportResult(result raftgroup.ApplyResult) {
-	runner.host.events.push(func(time.Time) { runner.host.node.FinishApply(runner.Handle, result) })
+func (runner *machineRunner) submitTask(task raftgroup.ApplyTask) {
+	runner.tasks.push(task)
+	runner.work.Schedule()
+}
+
+func (runner *machineRunner) runTasks() {
+	if runner.applier != nil {
+		runner.taken = runner.tasks.takeAll(runner.taken)
+		runner.handleResult(runner.applier.Run(runner.taken))
+	}
+}
+
+// NewTask implements raftgroup.Group.
+func (runner *machineRunner) NewTask(run func()) *workpool.Task {
+	return runner.host.workers.NewTask(run)
+}
+
+func (runner *machineRunner) handleResult(result raftgroup.ApplyResult) {
+	if !result.IsEmpty() {
+		runner.host.events.push(func(time.Time) { runner.host.node.FinishApply(runner.Handle, result) })
+	}
+	if result.IsAborted {
+		runner.applier = nil
+		close(runner.aborted)
+	}
 }
 
 func (runner *machineRunner) ApplyBatch(machine raftgroup.StateMachine, entries []raftgroup.Entry, applied *raftgrouppb.AppliedState) {
