@@ -70,7 +70,7 @@ func (m *mutation) newContentEditor(file *inodeRecord) *contentEditor {
 	return &contentEditor{mutation: m, file: file, undo: undo}
 }
 
-// saveExtent stores extent under a key that is absent.
+// saveExtent sets the epoch of extent, and stores it under a key that is absent.
 func (m *mutation) saveExtent(file *inodeRecord, layer uint64, extent *metapb.Extent) {
 	extent.Epoch = m.Snapshots.getEpoch()
 	kv.SetMessage(m.store, makeExtentKey(file.id(), layer, extent.GetEnd()), extent)
@@ -253,7 +253,7 @@ func (m *mutation) restoreContent(file *inodeRecord, undo *metapb.UndoRecord) {
 		if change.IsAdded {
 			m.deleteExtent(file.id(), file, change.Layer, change.Extent)
 		} else {
-			m.saveExtent(file, change.Layer, change.Extent)
+			m.saveExtent(file, change.Layer, change.Extent.CloneVT()) // A flush may be encoding undo.
 		}
 	}
 	file.Layers = undo.Layers
