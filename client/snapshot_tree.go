@@ -103,7 +103,8 @@ func (snapshot *Snapshot) describePage(ctx context.Context, inodes []Inode, inde
 		for _, index := range indexes {
 			request.Inodes = append(request.Inodes, uint64(inodes[index]))
 		}
-		response, err := readShard(ctx, snapshot, volume.InodeID(request.Inodes[0]).Shard(), request, metapb.SnapshotReadClient.DescribeInodes)
+		response, err := readShard(ctx, snapshot, volume.InodeID(request.Inodes[0]).Shard(), request,
+			metapb.SnapshotReadClient.DescribeInodes)
 		if err != nil {
 			return err
 		}

@@ -29,6 +29,9 @@ The exit status is 1 if there is a problem or the check cannot be completed.`,
 		Example: "  kivo fsck --config admin.yaml\n  kivo fsck --region europe --skip-chunks --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("snapshot") && snapshotName == "" {
+				return usageError{errors.New("--snapshot is empty: 'kivo snapshot list' has the names")}
+			}
 			endpoint, err := global.loadEndpoint()
 			if err != nil {
 				return err

@@ -12,7 +12,8 @@ const snapshotsOption = "snapshots"
 
 // checkSnapshotOptions refuses the flags that only the supervisor and the daemon of the live volume implement.
 func (options *mountOptions) checkSnapshotOptions() error {
-	if options.showsSnapshots && (options.stateFile != "" || options.metricsAddress != "" || options.allowsIDMapping || options.isResumable) {
+	needsSupervisor := options.stateFile != "" || options.metricsAddress != "" || options.allowsIDMapping || options.isResumable
+	if options.showsSnapshots && needsSupervisor {
 		return usageError{errors.New("--snapshots cannot be combined with --state-file, --metrics-address or --idmap")}
 	}
 	return nil

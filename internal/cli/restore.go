@@ -26,9 +26,10 @@ The exit status is 1 if any path failed.`,
   kivo restore --snapshot before-upgrade /sites/blog --to /sites/blog-restored
   kivo restore --snapshot before-upgrade --delete --dry-run /sites/blog`,
 	}
-	shared := newTransferCommand(global, command, func(ctx context.Context, arguments []string, options transfer.Options, progress *transfer.Progress) error {
+	restore := func(ctx context.Context, arguments []string, options transfer.Options, progress *transfer.Progress) error {
 		return transfer.Restore(ctx, snapshotName, arguments[0], destination, options, progress)
-	})
+	}
+	shared := newTransferCommand(global, command, restore)
 	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(command *cobra.Command, arguments []string) error {
 		switch {
 		case snapshotName == "":

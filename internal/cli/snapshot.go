@@ -87,7 +87,8 @@ a later one nor the volume. Deleting the oldest snapshot frees that much. Only a
 		Args:    cobra.NoArgs,
 	}
 	setSnapshotAction(global, command, func(call *snapshotCall, _ []string) error {
-		list, err := callSnapshots(call, controlpb.SnapshotsClient.ListSnapshots, &controlpb.ListSnapshotsRequest{IncludesRetainedSizes: call.isAdmin})
+		list, err := callSnapshots(call, controlpb.SnapshotsClient.ListSnapshots,
+			&controlpb.ListSnapshotsRequest{IncludesRetainedSizes: call.isAdmin})
 		if err != nil {
 			return err
 		}

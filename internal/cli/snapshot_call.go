@@ -52,13 +52,15 @@ func setSnapshotAction(global *globalOptions, command *cobra.Command, action fun
 
 // callSnapshots runs method on any node.
 func callSnapshots[Request, Response any](
-	call *snapshotCall, method func(controlpb.SnapshotsClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+	call *snapshotCall, method func(controlpb.SnapshotsClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request,
 ) (Response, error) {
 	return callAnyNode(call.nodes, snapshotHedgeDelay, func(connection grpc.ClientConnInterface) (Response, error) {
 		response, err := method(controlpb.NewSnapshotsClient(connection), call.ctx, request)
 		switch status.Code(err) {
 		case codes.Unimplemented:
-			err = status.Error(codes.FailedPrecondition, "the build of a node has no snapshots: upgrade every node, and run `kivo upgrade finalize`")
+			err = status.Error(codes.FailedPrecondition,
+				"the build of a node has no snapshots: upgrade every node, and run `kivo upgrade finalize`")
 		case codes.AlreadyExists, codes.InvalidArgument:
 			err = status.Error(codes.FailedPrecondition, status.Convert(err).Message()) // No other node would answer differently.
 		}

@@ -66,7 +66,9 @@ type changeSummary struct {
 func summarizeChanges(changes []snapshotdiff.Change) []changeSummary {
 	summaries := make([]changeSummary, len(changes))
 	for index, change := range changes {
-		summaries[index] = changeSummary{change.Kind, escapeText([]byte(change.Path)), escapeText([]byte(change.OldPath)), change.IsDirectory}
+		summaries[index] = changeSummary{
+			change.Kind, escapeText([]byte(change.Path)), escapeText([]byte(change.OldPath)), change.IsDirectory,
+		}
 	}
 	return summaries
 }

@@ -52,7 +52,8 @@ multiple of the interval in UTC. After each one, it deletes those of the schedul
 		Example: "  kivo snapshot schedule set hourly --every 1h --keep 48\n  kivo snapshot schedule set daily --every 24h --keep 30",
 		Args: cobra.MatchAll(cobra.ExactArgs(1), checkScheduleName, func(*cobra.Command, []string) error {
 			if interval < volume.MinScheduleInterval || interval > volume.MaxScheduleInterval || interval%time.Second != 0 {
-				return fmt.Errorf("--every is %v: expected whole seconds from %v to %v", interval, volume.MinScheduleInterval, volume.MaxScheduleInterval)
+				return fmt.Errorf("--every is %v: expected whole seconds from %v to %v", interval, volume.MinScheduleInterval,
+					volume.MaxScheduleInterval)
 			}
 			if keepCount < 1 || keepCount > volume.MaxScheduledSnapshotCount {
 				return fmt.Errorf("--keep is %d: expected 1 to %d", keepCount, volume.MaxScheduledSnapshotCount)
@@ -63,11 +64,14 @@ multiple of the interval in UTC. After each one, it deletes those of the schedul
 	command.Flags().DurationVar(&interval, "every", 0, "`interval` between two snapshots, such as 15m or 24h")
 	command.Flags().IntVar(&keepCount, "keep", 0, "`count` of snapshots to keep")
 	setSnapshotAction(global, command, func(call *snapshotCall, arguments []string) error {
-		schedule := &controlpb.SnapshotSchedule{Name: arguments[0], IntervalSeconds: uint64(interval / time.Second), KeepCount: uint32(keepCount)}
+		schedule := &controlpb.SnapshotSchedule{
+			Name: arguments[0], IntervalSeconds: uint64(interval / time.Second), KeepCount: uint32(keepCount),
+		}
 		if _, err := callSnapshots(call, controlpb.SnapshotsClient.SetSchedule, schedule); err != nil {
 			return err
 		}
-		return call.printResult(summarizeSchedule(schedule), "Schedule %s takes a snapshot every %v, and keeps %d.\n", schedule.Name, interval, keepCount)
+		return call.printResult(summarizeSchedule(schedule), "Schedule %s takes a snapshot every %v, and keeps %d.\n", schedule.Name,
+			interval, keepCount)
 	})
 	return command
 }

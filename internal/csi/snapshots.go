@@ -49,15 +49,19 @@ func (service *controllerService) requireSnapshots() error {
 	return nil
 }
 
-func (service *controllerService) CreateSnapshot(ctx context.Context, request *csi.CreateSnapshotRequest) (*csi.CreateSnapshotResponse, error) {
+func (service *controllerService) CreateSnapshot(
+	ctx context.Context, request *csi.CreateSnapshotRequest,
+) (*csi.CreateSnapshotResponse, error) {
 	volumeID := request.GetSourceVolumeId()
 	name, stem := getSnapshotName(request.GetName(), volumeID)
-	err := cmp.Or(service.requireSnapshots(), requireField("name", request.GetName()), requireField("source_volume_id", volumeID), checkVolumeID(volumeID))
+	err := cmp.Or(service.requireSnapshots(), requireField("name", request.GetName()), requireField("source_volume_id", volumeID),
+		checkVolumeID(volumeID))
 	if err != nil {
 		return nil, err
 	}
 	if maxSize := maxVolumeIDSize - len(name); len(volumeID) > maxSize {
-		return nil, status.Errorf(codes.InvalidArgument, "source_volume_id has %d bytes, and a snapshot's ID has room for %d", len(volumeID), maxSize)
+		return nil, status.Errorf(codes.InvalidArgument, "source_volume_id has %d bytes, and a snapshot's ID has room for %d",
+			len(volumeID), maxSize)
 	}
 	for key := range request.GetParameters() {
 		if !strings.HasPrefix(key, kubernetesPrefix) {
@@ -86,7 +90,8 @@ func takeSnapshot(ctx context.Context, connection *client.Client, name, stem, vo
 		if snapshot.Name == name {
 			return snapshot, nil
 		} else if strings.HasPrefix(snapshot.Name, stem) {
-			return nil, status.Errorf(codes.AlreadyExists, "the name belongs to snapshot %s, of another volume than %s", snapshot.Name, volumeID)
+			return nil, status.Errorf(codes.AlreadyExists, "the name belongs to snapshot %s, of another volume than %s", snapshot.Name,
+				volumeID)
 		}
 	}
 	if _, err := connection.Resolve(ctx, volumeID+"/"); err != nil {
@@ -102,7 +107,9 @@ func takeSnapshot(ctx context.Context, connection *client.Client, name, stem, vo
 	return snapshot, err
 }
 
-func (service *controllerService) DeleteSnapshot(ctx context.Context, request *csi.DeleteSnapshotRequest) (*csi.DeleteSnapshotResponse, error) {
+func (service *controllerService) DeleteSnapshot(
+	ctx context.Context, request *csi.DeleteSnapshotRequest,
+) (*csi.DeleteSnapshotResponse, error) {
 	name, _, err := splitSnapshotID(request.GetSnapshotId())
 	if err = cmp.Or(service.requireSnapshots(), requireField("snapshot_id", request.GetSnapshotId()), err); err == nil {
 		err = useSession(ctx, service.options, func(connection *client.Client) error {

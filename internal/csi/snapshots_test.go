@@ -19,7 +19,8 @@ import (
 )
 
 func newSnapshotController(cluster *devtest.Cluster, endpoint, configPath string) *exec.Cmd {
-	return exec.Command(cluster.Executable, "csi", "--snapshots", "--endpoint", endpoint, "--node-id", "test", "--region", "west", "--config", configPath)
+	return exec.Command(cluster.Executable, "csi", "--snapshots", "--endpoint", endpoint, "--node-id", "test", "--region", "west",
+		"--config", configPath)
 }
 
 func TestClaimIsRestoredFromItsSnapshot(t *testing.T) {
@@ -31,7 +32,8 @@ func TestClaimIsRestoredFromItsSnapshot(t *testing.T) {
 
 	process := newSnapshotController(cluster, endpoint, cluster.AdminConfig)
 	require.NoError(t, process.Start())
-	connection, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+	connection, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, errors.Join(connection.Close(), process.Process.Signal(syscall.SIGTERM), process.Wait()))

@@ -73,7 +73,9 @@ func (listing *openDirectory) Readdirent(context.Context) (*fuse.DirEntry, sysca
 		entry = client.DirectoryEntry{Name: dotNames[listing.offset], Inode: inodes[listing.offset], Type: syscall.S_IFDIR}
 	}
 	listing.offset++
-	return &fuse.DirEntry{Name: entry.Name, Mode: entry.Type, Ino: getInodeNumber(directory.snapshot, entry.Inode), Off: uint64(listing.offset)}, 0
+	return &fuse.DirEntry{
+		Name: entry.Name, Mode: entry.Type, Ino: getInodeNumber(directory.snapshot, entry.Inode), Off: uint64(listing.offset),
+	}, 0
 }
 
 // Lookup serves READDIRPLUS, for a name that Readdirent has returned.

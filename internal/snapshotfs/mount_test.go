@@ -23,7 +23,9 @@ import (
 // mountSnapshots mounts with a client's certificate. SIGTERM unmounts at the end of the test.
 func mountSnapshots(t *testing.T, cluster *devtest.Cluster, flags ...string) (mountPoint string) {
 	mountPoint = t.TempDir()
-	command := exec.Command(cluster.Executable, append([]string{"mount", "--snapshots", "--config", cluster.ClientConfigs["europe"], mountPoint}, flags...)...)
+	command := exec.Command(cluster.Executable, append([]string{
+		"mount", "--snapshots", "--config", cluster.ClientConfigs["europe"], mountPoint,
+	}, flags...)...)
 	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
 	isMounted := func() bool {
@@ -63,7 +65,8 @@ func writeSite(t *testing.T, cluster *devtest.Cluster, site string) (large []byt
 	for index := range 2500 {
 		require.NoError(t, os.WriteFile(filepath.Join(source, "wide", fmt.Sprint(index)), fmt.Append(nil, index), 0o640))
 	}
-	require.NoError(t, errors.Join(os.Symlink("wide/7", filepath.Join(source, "symlink")), unix.Mkfifo(filepath.Join(source, "\xff\n"), 0o600),
+	require.NoError(t, errors.Join(os.Symlink("wide/7", filepath.Join(source, "symlink")),
+		unix.Mkfifo(filepath.Join(source, "\xff\n"), 0o600),
 		os.Link(filepath.Join(source, "wide/7"), filepath.Join(source, "link"))))
 	cluster.Run("cp", "-r", source, site)
 
@@ -111,7 +114,9 @@ func TestMountShowsEachSnapshotReadOnly(t *testing.T) {
 	content, err := os.ReadFile(file.Name())
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(large, content))
-	for _, seek := range []struct{ whence, offset, expected int64 }{{unix.SEEK_HOLE, 0, 2 << 20}, {unix.SEEK_DATA, 2 << 20, 4 << 20}, {unix.SEEK_HOLE, 8 << 20, 9 << 20}} {
+	for _, seek := range []struct{ whence, offset, expected int64 }{
+		{unix.SEEK_HOLE, 0, 2 << 20}, {unix.SEEK_DATA, 2 << 20, 4 << 20}, {unix.SEEK_HOLE, 8 << 20, 9 << 20},
+	} {
 		offset, err := file.Seek(seek.offset, int(seek.whence))
 		require.NoError(t, err)
 		require.Equal(t, seek.expected, offset)
@@ -124,15 +129,19 @@ func TestMountShowsEachSnapshotReadOnly(t *testing.T) {
 		require.ErrorIs(t, err, syscall.EROFS)
 	}
 
-	output, err = exec.Command(cluster.Executable, "snapshot", "delete", "first", "--config", cluster.ClientConfigs["west"]).CombinedOutput()
+	output, err = exec.Command(cluster.Executable, "snapshot", "delete", "first", "--config",
+		cluster.ClientConfigs["west"]).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "does not permit this call")
 	cluster.Run("restore", "--snapshot", "first", "/site")
 	require.Equal(t, expected, describeTree(t, site))
-	require.Equal(t, []string{"M", "/site/link"}, strings.Fields(strings.Replace(cluster.Run("snapshot", "diff", "first", "second"), "wide/7", "link", 1)))
+	require.Equal(t, []string{"M", "/site/link"},
+		strings.Fields(strings.Replace(cluster.Run("snapshot", "diff", "first", "second"), "wide/7", "link", 1)))
 
 	cluster.Run("snapshot", "delete", "empty")
 	cluster.Run("snapshot", "create", "empty")
-	poll.Cluster.WaitUntil(t, "the name shows its new snapshot", func() bool { return len(listNames(t, filepath.Join(mountPoint, "empty"))) == 1 })
+	poll.Cluster.WaitUntil(t, "the name shows its new snapshot", func() bool {
+		return len(listNames(t, filepath.Join(mountPoint, "empty"))) == 1
+	})
 	require.Contains(t, cluster.Run("fsck", "--snapshot", "second"), "Problems:  0")
 }

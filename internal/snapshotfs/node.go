@@ -57,7 +57,9 @@ func (fileSystem *fileSystem) newChild(
 	child.fillAttributes(&out.Attr)
 	out.SetEntryTimeout(cacheTimeout)
 	out.SetAttrTimeout(cacheTimeout)
-	return parent.NewInode(ctx, child, fs.StableAttr{Mode: described.Mode, Ino: getInodeNumber(snapshot, described.Inode), Gen: snapshot.Number})
+	return parent.NewInode(ctx, child, fs.StableAttr{
+		Mode: described.Mode, Ino: getInodeNumber(snapshot, described.Inode), Gen: snapshot.Number,
+	})
 }
 
 func (n *node) fillAttributes(out *fuse.Attr) {

@@ -66,7 +66,9 @@ func (root *rootNode) refreshLocked() error {
 	}
 	trees := make([]snapshotTree, len(snapshots))
 	for index, snapshot := range snapshots {
-		isSame := func(known snapshotTree) bool { return known.snapshot.Number == snapshot.Number && known.snapshot.Time.Equal(snapshot.Time) }
+		isSame := func(known snapshotTree) bool {
+			return known.snapshot.Number == snapshot.Number && known.snapshot.Time.Equal(snapshot.Time)
+		}
 		if knownIndex := slices.IndexFunc(root.trees, isSame); knownIndex >= 0 {
 			trees[index] = root.trees[knownIndex]
 			continue
@@ -116,9 +118,13 @@ func describeFileSystem(out *fuse.StatfsOut) syscall.Errno {
 
 func (root *rootNode) Readdir(context.Context) (fs.DirStream, syscall.Errno) {
 	trees, err := root.listTrees(time.Now())
-	entries := []fuse.DirEntry{{Name: ".", Mode: syscall.S_IFDIR, Ino: fuse.FUSE_ROOT_ID}, {Name: "..", Mode: syscall.S_IFDIR, Ino: fuse.FUSE_ROOT_ID}}
+	entries := []fuse.DirEntry{
+		{Name: ".", Mode: syscall.S_IFDIR, Ino: fuse.FUSE_ROOT_ID}, {Name: "..", Mode: syscall.S_IFDIR, Ino: fuse.FUSE_ROOT_ID},
+	}
 	for _, tree := range trees {
-		entries = append(entries, fuse.DirEntry{Name: tree.snapshot.Name, Mode: syscall.S_IFDIR, Ino: getInodeNumber(tree.snapshot, tree.top.Inode)})
+		entries = append(entries, fuse.DirEntry{
+			Name: tree.snapshot.Name, Mode: syscall.S_IFDIR, Ino: getInodeNumber(tree.snapshot, tree.top.Inode),
+		})
 	}
 	return fs.NewListDirStream(entries), root.convertError(err)
 }

@@ -35,7 +35,8 @@ func checkName(kind, name string, maxSize int) error {
 		return fmt.Errorf("the %s name has %d bytes, and the limit is %d", kind, len(name), maxSize)
 	}
 	if !snapshotNamePattern.MatchString(name) {
-		return fmt.Errorf("the %s name %q is invalid: expected an ASCII letter or digit, followed by letters, digits and . _ : + -", kind, name)
+		return fmt.Errorf("the %s name %q is invalid: expected an ASCII letter or digit, followed by letters, digits and . _ : + -",
+			kind, name)
 	}
 	return nil
 }

@@ -111,7 +111,9 @@ func (coordinator *snapshotCoordinator) sealSnapshot(
 	defer wait.Notify(coordinator.wakeup)
 	defer coordinator.cuttingNumber.Store(0)
 
-	record := &controlpb.SnapshotRecord{Id: id, Name: request.Name, Term: leader.term, UnixNanoseconds: time.Now().UnixNano(), Schedule: schedule}
+	record := &controlpb.SnapshotRecord{
+		Id: id, Name: request.Name, Term: leader.term, UnixNanoseconds: time.Now().UnixNano(), Schedule: schedule,
+	}
 	if err := coordinator.allocateNumber(ctx, record); err != nil {
 		return nil, err
 	}

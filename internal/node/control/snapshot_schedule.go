@@ -41,7 +41,7 @@ func (coordinator *snapshotCoordinator) findDueSchedules() (names []string) {
 
 // runSchedules creates the snapshots of schedules until leadership ends. Apply deletes the old ones.
 func (coordinator *snapshotCoordinator) runSchedules() {
-	leader := coordinator.leader
+	leader, logger := coordinator.leader, coordinator.leader.replica.service.config.Logger
 	for delay := schedulePollInterval; wait.Sleep(leader.ctx, delay) == nil; {
 		delay = schedulePollInterval
 		var failure *string
@@ -50,7 +50,7 @@ func (coordinator *snapshotCoordinator) runSchedules() {
 			for _, name := range coordinator.findDueSchedules() {
 				if err := coordinator.createScheduledSnapshot(name); err != nil && leader.ctx.Err() == nil {
 					message := status.Convert(err).Message()
-					leader.replica.service.config.Logger.Warn("a scheduled snapshot failed, and is retried", "schedule", name, "error", message)
+					logger.Warn("a scheduled snapshot failed, and is retried", "schedule", name, "error", message)
 					failure, delay = new(fmt.Sprintf("the snapshot of schedule %q failed: %s", name, message)), scheduleRetryInterval
 				}
 			}
@@ -86,7 +86,7 @@ func (service *Service) DescribeSnapshots(section *statuspb.Section) {
 		section.Values["newest_unix_time"] = newest.GetTime().Unix()
 	}
 	if len(table.GetSchedules()) == 0 {
-		section.Warnings = append(section.Warnings, "no schedule takes snapshots, so a deletion is final; see `kivo snapshot schedule set --help`")
+		section.Warnings = append(section.Warnings, "no schedule takes snapshots; see `kivo snapshot schedule set --help`")
 	}
 	if failure := leader.snapshots.scheduleFailure.Load(); failure != nil {
 		section.Warnings = append(section.Warnings, *failure)

@@ -44,7 +44,8 @@ func (service *Service) requireSnapshots(ctx context.Context) error {
 		return convertError(err)
 	}
 	if !volume.ClusterVersion(result.GetActiveVersion()).HasSnapshots() {
-		return status.Errorf(codes.FailedPrecondition, "snapshots need cluster version %d: run `kivo upgrade finalize`", volume.ClusterVersion4)
+		return status.Errorf(codes.FailedPrecondition, "snapshots need cluster version %d: run `kivo upgrade finalize`",
+			volume.ClusterVersion4)
 	}
 	return nil
 }
@@ -83,7 +84,9 @@ func (server *snapshotServer) ListSnapshots(ctx context.Context, request *contro
 	return list, nil
 }
 
-func (server *snapshotServer) CreateSnapshot(ctx context.Context, request *controlpb.CreateSnapshotRequest) (*controlpb.SnapshotRecord, error) {
+func (server *snapshotServer) CreateSnapshot(
+	ctx context.Context, request *controlpb.CreateSnapshotRequest,
+) (*controlpb.SnapshotRecord, error) {
 	if err := transport.RequireRole(ctx, pki.RoleAdmin); err != nil {
 		return nil, err
 	}
@@ -125,7 +128,9 @@ func reserveResponseTime(ctx context.Context) (context.Context, context.CancelFu
 }
 
 // AttemptSnapshot returns an error only if another node should be asked.
-func (server *peerServer) AttemptSnapshot(ctx context.Context, request *controlpb.CreateSnapshotRequest) (*controlpb.SnapshotAttempt, error) {
+func (server *peerServer) AttemptSnapshot(
+	ctx context.Context, request *controlpb.CreateSnapshotRequest,
+) (*controlpb.SnapshotAttempt, error) {
 	leader, err := server.service.getLeader()
 	if err != nil {
 		return nil, err

@@ -82,7 +82,8 @@ func (table snapshotTable) findSchedule(name string) (index int, isFound bool) {
 // allocate applies only in the term of the leader that proposed it, so each number has one coordinator.
 func (table snapshotTable) allocate(term uint64, record *controlpb.SnapshotRecord) controlpb.Outcome {
 	switch {
-	case record.GetTerm() != term || !record.GetId().IsValid() || record.Id.Number <= table.LastNumber || table.FindByName(record.Name) != nil:
+	case record.GetTerm() != term || !record.GetId().IsValid() || record.Id.Number <= table.LastNumber ||
+		table.FindByName(record.Name) != nil:
 		return outcomeVersionConflict
 	case len(table.listNamedSnapshots()) >= volume.MaxSnapshotCount:
 		return outcomeLimitReached
@@ -128,7 +129,9 @@ func (table snapshotTable) applyRetention(schedule *controlpb.SnapshotSchedule) 
 func (table snapshotTable) setSchedule(schedule *controlpb.SnapshotSchedule) controlpb.Outcome {
 	schedules := slices.Clone(table.Schedules)
 	index, isFound := table.findSchedule(schedule.GetName())
-	added := &controlpb.SnapshotSchedule{Name: schedule.GetName(), IntervalSeconds: schedule.GetIntervalSeconds(), KeepCount: schedule.GetKeepCount()}
+	added := &controlpb.SnapshotSchedule{
+		Name: schedule.GetName(), IntervalSeconds: schedule.GetIntervalSeconds(), KeepCount: schedule.GetKeepCount(),
+	}
 	if isFound {
 		added.LastUnixNanoseconds = schedules[index].LastUnixNanoseconds
 		schedules = slices.Delete(schedules, index, index+1)

@@ -142,7 +142,9 @@ func TestSnapshotRequestOutlivesTheLeaderAtEachStep(t *testing.T) {
 			require.NoError(t, <-created)
 			cluster.WaitUntilHealthy()
 			expected = append(expected, name+":ready")
-			poll.Cluster.WaitUntil(t, "the failed attempts are removed", func() bool { return slices.Equal(listSnapshots(t, admin), expected) })
+			poll.Cluster.WaitUntil(t, "the failed attempts are removed", func() bool {
+				return slices.Equal(listSnapshots(t, admin), expected)
+			})
 		}
 		snapshots, err := writer.ListSnapshots(ctx)
 		require.NoError(t, err)
@@ -158,12 +160,15 @@ func TestAbandonedFreezeEndsByItself(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{ShardCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
 		writer := testclient.Connect(t, cluster, "west")
 		freeze := &metapb.SnapshotCommand{Id: &metapb.SnapshotID{Number: 7}, Kind: &metapb.SnapshotCommand_Freeze{Freeze: &metapb.Freeze{}}}
-		_, err := cluster.Node("east-node-0").GetShards().Execute(t.Context(), 0, &metapb.Command{Kind: &metapb.Command_Snapshot{Snapshot: freeze}})
+		_, err := cluster.Node("east-node-0").GetShards().Execute(t.Context(), 0, &metapb.Command{
+			Kind: &metapb.Command_Snapshot{Snapshot: freeze},
+		})
 		require.NoError(t, err)
 		start := time.Now()
 		require.NoError(t, writer.Mkdir(t.Context(), "directory", 0o755))
 		require.InDelta(t, 1, time.Since(start).Seconds(), 0.5)
-		require.EqualValues(t, 8, testclient.CreateSnapshot(t, cluster, "next").Id.Number, "the control log skips the numbers that a shard has seen")
+		require.EqualValues(t, 8, testclient.CreateSnapshot(t, cluster, "next").Id.Number,
+			"the control log skips the numbers that a shard has seen")
 	})
 }
 
@@ -206,7 +211,9 @@ func TestScheduleKeepsItsNewestSnapshots(t *testing.T) {
 		const interval = 20 * time.Second
 		time.Sleep(time.Until(time.Now().Truncate(interval).Add(interval)))
 		start := time.Now().UTC()
-		_, err := admin.SetSchedule(ctx, &controlpb.SnapshotSchedule{Name: "often", IntervalSeconds: uint64(interval / time.Second), KeepCount: 2})
+		_, err := admin.SetSchedule(ctx, &controlpb.SnapshotSchedule{
+			Name: "often", IntervalSeconds: uint64(interval / time.Second), KeepCount: 2,
+		})
 		require.NoError(t, err)
 		require.Empty(t, getWarnings())
 
@@ -230,7 +237,8 @@ func TestScheduleKeepsItsNewestSnapshots(t *testing.T) {
 
 func TestSnapshotsWaitForTheFinalization(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{SupportedVersion: volume.BaseClusterVersion}, func(t *testing.T, cluster *testcluster.Cluster) {
-		_, err := connectAdmin(t, cluster, "west-node-0").CreateSnapshot(t.Context(), &controlpb.CreateSnapshotRequest{Name: "early", Nonce: 1})
+		_, err := connectAdmin(t, cluster, "west-node-0").CreateSnapshot(t.Context(),
+			&controlpb.CreateSnapshotRequest{Name: "early", Nonce: 1})
 		require.ErrorContains(t, err, "kivo upgrade finalize")
 		_, err = testclient.Connect(t, cluster, "east").ListSnapshots(t.Context())
 		require.ErrorContains(t, err, "kivo upgrade finalize")

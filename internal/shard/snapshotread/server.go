@@ -70,7 +70,8 @@ func (server *Server) viewSnapshot(ctx context.Context, id *metapb.SnapshotID, i
 // LookupNames implements metapb.SnapshotReadServer.
 func (server *Server) LookupNames(ctx context.Context, request *metapb.SnapshotLookupRequest) (*metapb.SnapshotEntries, error) {
 	if len(request.Names) > posix.MaxDescribedNameCount {
-		return nil, status.Errorf(codes.InvalidArgument, "the request has %d names, limit %d", len(request.Names), posix.MaxDescribedNameCount)
+		return nil, status.Errorf(codes.InvalidArgument, "the request has %d names, limit %d", len(request.Names),
+			posix.MaxDescribedNameCount)
 	}
 	response := &metapb.SnapshotEntries{}
 	return response, server.viewSnapshot(ctx, request.Snapshot, request.Directory, func(view kv.Reader) {

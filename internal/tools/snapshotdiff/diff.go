@@ -152,7 +152,8 @@ func (c *comparison) compareEntries(ctx context.Context, directory client.Inode)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(c.from.addLinks(ctx, directory, subtractEntries(before, after)), c.to.addLinks(ctx, directory, subtractEntries(after, before)))
+	return cmp.Or(c.from.addLinks(ctx, directory, subtractEntries(before, after)),
+		c.to.addLinks(ctx, directory, subtractEntries(after, before)))
 }
 
 // subtractEntries returns the entries that others lacks. Both are in order of name.
@@ -228,7 +229,9 @@ func (c *comparison) pairLinks() (changes []Change) {
 			changes = append(changes, Change{Kind: Added, Path: added[0].path, IsDirectory: added[0].Type == syscall.S_IFDIR})
 			added = added[1:]
 		default:
-			changes = append(changes, Change{Kind: Renamed, Path: added[0].path, OldPath: removed[0].path, IsDirectory: added[0].Type == syscall.S_IFDIR})
+			changes = append(changes, Change{
+				Kind: Renamed, Path: added[0].path, OldPath: removed[0].path, IsDirectory: added[0].Type == syscall.S_IFDIR,
+			})
 			removed, added = removed[1:], added[1:]
 		}
 	}
@@ -257,7 +260,9 @@ func (c *comparison) listModifications(ctx context.Context) (changes []Change, _
 		defer mu.Unlock()
 		for _, entry := range entries {
 			if c.modified[parent][entry.Inode] {
-				changes = append(changes, Change{Kind: Modified, Path: path.Join(parentPath, entry.Name), IsDirectory: entry.Type == syscall.S_IFDIR})
+				changes = append(changes, Change{
+					Kind: Modified, Path: path.Join(parentPath, entry.Name), IsDirectory: entry.Type == syscall.S_IFDIR,
+				})
 			}
 		}
 		return err

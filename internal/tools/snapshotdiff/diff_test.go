@@ -39,7 +39,8 @@ func TestCompareListsEachKindOfChange(t *testing.T) {
 		takeSnapshot("between")
 		require.NoError(t, errors.Join(
 			writer.Remove(ctx, "temporary"), writer.MkdirAll(ctx, "new/inner", 0o755), writer.Rename(ctx, "2002/moved", "new/inner/target"),
-			writeFile("new/inner/target/b"), writer.Rename(ctx, "2003/removed/inner/a", "new/rescued"), writer.RemoveAll(ctx, "2003/removed"),
+			writeFile("new/inner/target/b"), writer.Rename(ctx, "2003/removed/inner/a", "new/rescued"),
+			writer.RemoveAll(ctx, "2003/removed"),
 		))
 		time.Sleep(time.Minute) // The removed inodes are collected.
 		last := takeSnapshot("last")

@@ -27,7 +27,9 @@ type parentListing struct {
 }
 
 func newPathResolver(snapshot *client.Snapshot) *pathResolver {
-	return &pathResolver{snapshot: snapshot, paths: map[client.Inode]string{client.RootInode: "/"}, listings: map[client.Inode]*parentListing{}}
+	return &pathResolver{
+		snapshot: snapshot, paths: map[client.Inode]string{client.RootInode: "/"}, listings: map[client.Inode]*parentListing{},
+	}
 }
 
 func (resolver *pathResolver) setPath(directory client.Inode, directoryPath string) {

@@ -30,7 +30,8 @@ func Restore(ctx context.Context, snapshotName, source, destination string, opti
 			return err
 		}
 		if destination != "" {
-			return t.copySources(ctx, []operand{restored}, VolumePrefix+"/"+strings.TrimLeft(strings.TrimPrefix(destination, VolumePrefix), "/"))
+			return t.copySources(ctx, []operand{restored},
+				VolumePrefix+"/"+strings.TrimLeft(strings.TrimPrefix(destination, VolumePrefix), "/"))
 		}
 		parentPath := path.Dir(sourcePath)
 		if t.IsDryRun {
@@ -62,7 +63,9 @@ func (t *transfer) resolveSnapshotPath(ctx context.Context, snapshot *client.Sna
 	if parent != inode {
 		parentPath, name = path.Dir(resolvedPath), path.Base(resolvedPath)
 	}
-	opened := &snapshotDirectory{path: displayPath(snapshot.Name + ":" + parentPath), snapshot: snapshot, load: &t.load, inode: parent.Inode}
+	opened := &snapshotDirectory{
+		path: displayPath(snapshot.Name + ":" + parentPath), snapshot: snapshot, load: &t.load, inode: parent.Inode,
+	}
 	return operand{path: opened.getPath(name), parent: opened, name: name, entry: opened.newEntry(name, inode)}, resolvedPath, nil
 }
 

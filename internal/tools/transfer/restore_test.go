@@ -19,7 +19,8 @@ import (
 func runRestoreFixture(t *testing.T, test func(t *testing.T, f *fixture, original map[string]inodeSummary)) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, transfer.Import(t.Context(), f.source, destination, f.getOptions(transfer.Options{}), &transfer.Progress{}))
-		require.NoError(t, errors.Join(f.writer.Chmod(t.Context(), "imported", 0o710), f.writer.Symlink(t.Context(), destination, "current")))
+		require.NoError(t, errors.Join(f.writer.Chmod(t.Context(), "imported", 0o710),
+			f.writer.Symlink(t.Context(), destination, "current")))
 		testclient.CreateSnapshot(t, f.cluster, "before")
 		test(t, f, f.summarizeSource())
 	})
@@ -61,7 +62,8 @@ func TestRestoreIntoAChangedTree(t *testing.T) {
 	runRestoreFixture(t, func(t *testing.T, f *fixture, original map[string]inodeSummary) {
 		ctx, edited := t.Context(), destination+"/wide/file5"
 		require.NoError(t, errors.Join(
-			f.writer.WriteFile(ctx, edited, make([]byte, 5*20), 0), f.writer.Chtimes(ctx, edited, time.Now(), time.Unix(0, original["/wide/file5"].ModifyTime)),
+			f.writer.WriteFile(ctx, edited, make([]byte, 5*20), 0),
+			f.writer.Chtimes(ctx, edited, time.Now(), time.Unix(0, original["/wide/file5"].ModifyTime)),
 			f.writer.WriteFile(ctx, destination+"/extra", nil, 0o644), f.writer.Remove(ctx, destination+"/large"),
 			f.writer.Chmod(ctx, destination+"/hashed", 0o700),
 		))

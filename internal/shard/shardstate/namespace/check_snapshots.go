@@ -108,9 +108,10 @@ func CheckSnapshot(store kv.Reader, id *metapb.SnapshotID, shard volume.ShardID,
 			c.report(inode, "the extent at offset %d is malformed", extent.Offset)
 		}
 		file := c.inodes.loadInode(view, inode)
-		isVisible := file != nil && slices.ContainsFunc(splitByLayer(file.Layers, 0, file.Attributes.Size), func(visible *metapb.LayerRange) bool {
+		contains := func(visible *metapb.LayerRange) bool {
 			return visible.Layer == getKeyNumber(key, 1) && visible.Start <= extent.Offset && extent.GetEnd() <= visible.End
-		})
+		}
+		isVisible := file != nil && slices.ContainsFunc(splitByLayer(file.Layers, 0, file.Attributes.Size), contains)
 		switch {
 		case !isVisible || extent.Chunk == nil:
 		case !c.snapshots.IsChunkNeeded(store, extent.Chunk):

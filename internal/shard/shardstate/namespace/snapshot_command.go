@@ -62,7 +62,8 @@ func (m *mutation) applyFreeze(id *metapb.SnapshotID, result *metapb.SnapshotRes
 		return syscall.ESTALE
 	}
 	m.store.Scan(makeKey(tableIntents), makeKey(tableIntents+1), func(key, value []byte) bool {
-		record, transaction := &metapb.TransactionRecord{}, &metapb.TransactionID{Session: getKeyNumber(key, 0), Number: getKeyNumber(key, 1)}
+		record := &metapb.TransactionRecord{}
+		transaction := &metapb.TransactionID{Session: getKeyNumber(key, 0), Number: getKeyNumber(key, 1)}
 		if kv.Decode(key, value, record); record.State == metapb.TransactionState_TRANSACTION_STATE_COMMITTED {
 			result.CommittedTransactions = append(result.CommittedTransactions, transaction)
 		} else if !record.Transaction.IsReservation {
@@ -88,12 +89,15 @@ func (m *mutation) applySeal(id *metapb.SnapshotID, seal *metapb.Seal) syscall.E
 	patcher, isCommitted := m.newPatchMutation(id.Number), map[[2]uint64]bool{}
 	for _, transaction := range seal.GetCommittedTransactions() {
 		intent, key := m.loadTransaction(transaction), [2]uint64{transaction.GetSession(), transaction.GetNumber()}
-		if intent.GetState() == metapb.TransactionState_TRANSACTION_STATE_PREPARED && !intent.Transaction.IsReservation && !isCommitted[key] {
+		if intent.GetState() == metapb.TransactionState_TRANSACTION_STATE_PREPARED && !intent.Transaction.IsReservation &&
+			!isCommitted[key] {
 			isCommitted[key] = true
 			patcher.commitIntent(intent)
 		}
 	}
-	kept := &metapb.KeptSnapshot{Id: id, SealIndex: m.Index, InodeCount: m.usage.InodeCount + patcher.usage.InodeCount, ByteCount: m.usage.ByteCount}
+	kept := &metapb.KeptSnapshot{
+		Id: id, SealIndex: m.Index, InodeCount: m.usage.InodeCount + patcher.usage.InodeCount, ByteCount: m.usage.ByteCount,
+	}
 	catalog.stored.Snapshots = append(catalog.stored.Snapshots, kept)
 	catalog.stored.Epoch, catalog.stored.FreezeRenewalCount = id.Number+1, 0
 	catalog.save(m.store)

@@ -105,7 +105,10 @@ func (m *mutation) addRetainedItem(death uint64, key []byte, item *metapb.Retain
 
 func (m *mutation) changeRetainedSize(death uint64, delta int64) {
 	key := makeKey(tableRetainedSizes, death)
-	size, _ := loadNumber(m.store, key)
+	size, isFound := loadNumber(m.store, key)
+	if !isFound && delta < 0 {
+		panicCorrupt("epoch %d has a retained item, but no size", death)
+	}
 	if size += uint64(delta); size == 0 {
 		kv.Delete(m.store, key)
 	} else {

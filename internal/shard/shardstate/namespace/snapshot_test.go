@@ -17,6 +17,8 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
+const fileInode = 10
+
 func (f *fixture) executeSnapshotCommand(number uint64, kind any) (*metapb.SnapshotResult, error) {
 	command := &metapb.SnapshotCommand{Id: newSnapshotID(number)}
 	switch kind := kind.(type) {
@@ -41,13 +43,13 @@ func (f *fixture) takeSnapshot(number uint64) {
 	require.NoError(f.t, err)
 }
 
-func (f *fixture) readSnapshot(number, inode uint64) string {
-	return string(f.DescribeTree(newSnapshotID(number))[inode].Content)
+func (f *fixture) readSnapshot(number uint64) string {
+	return string(f.DescribeTree(newSnapshotID(number))[fileInode].Content)
 }
 
-// saveChunk replaces the content of inode by a confirmed chunk.
-func (f *fixture) saveChunk(inode, counter uint64, data string) *metapb.ChunkReference {
-	write := f.newUpload(inode, counter, data)
+// saveChunk replaces the content of fileInode by a confirmed chunk.
+func (f *fixture) saveChunk(counter uint64, data string) *metapb.ChunkReference {
+	write := f.newUpload(fileInode, counter, data)
 	write.UnconfirmedChunks = nil
 	f.requireErrno(0, f.write(writer, write))
 	return write.Extents[0].Chunk
@@ -68,12 +70,12 @@ func TestFreezeBlocksChangesUntilItEnds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.requireErrno(0, f.write(writer, newCreate(10, "first", "text")))
-			f.requireErrno(0, f.write(writer, f.newUpload(10, 1, "data")))
+			f.requireErrno(0, f.write(writer, newCreate(fileInode, "first", "text")))
+			f.requireErrno(0, f.write(writer, f.newUpload(fileInode, 1, "data")))
 			uploadSequence := f.sequence
 			f.requireSnapshotErrno(nil, 1, &metapb.Freeze{})
 			require.Nil(t, f.write(writer, newCreate(11, "second", "text")))
-			f.requireErrno(0, f.apply(writer, nil, namespacetest.WrapConfirmation(10, uploadSequence)))
+			f.requireErrno(0, f.apply(writer, nil, namespacetest.WrapConfirmation(fileInode, uploadSequence)))
 			f.requireSnapshotErrno(nil, 1, &metapb.Freeze{})
 
 			endFreeze(f)
@@ -119,7 +121,9 @@ func TestSnapshotHasATransactionExactlyIfEveryShardPreparedIt(t *testing.T) {
 		Id: id, NewInode: &metapb.Attributes{Inode: directory, Mode: syscall.S_IFDIR | 0o755},
 		Entries: []*metapb.EntryStep{{Directory: root, Name: []byte("new"), Inode: directory, Type: syscall.S_IFDIR}},
 	}}}
-	commit := &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Resolution{Resolution: &metapb.Resolution{Id: id, IsCommitted: true}}}
+	commit := &metapb.NamespaceOperation{
+		Kind: &metapb.NamespaceOperation_Resolution{Resolution: &metapb.Resolution{Id: id, IsCommitted: true}},
+	}
 	for index, operation := range []*metapb.NamespaceOperation{prepare, prepare, commit, commit} {
 		apply(volume.ShardID(index%2), operation)
 		f.takeSnapshot(uint64(index + 1))
@@ -133,37 +137,37 @@ func TestSnapshotHasATransactionExactlyIfEveryShardPreparedIt(t *testing.T) {
 
 func TestRollbackUndoesOnlyItsWriteInEverySnapshot(t *testing.T) {
 	f := newFixture(t)
-	f.requireErrno(0, f.write(writer, newCreate(10, "file", "initial")))
+	f.requireErrno(0, f.write(writer, newCreate(fileInode, "file", "initial")))
 	f.takeSnapshot(1)
-	first := f.requireErrno(0, f.write(writer, f.newUpload(10, 1, "saved")))
+	first := f.requireErrno(0, f.write(writer, f.newUpload(fileInode, 1, "saved")))
 	firstSequence := f.sequence
-	f.requireErrno(0, f.apply(writer, first, namespacetest.WrapWrite(f.newUpload(10, 2, "lost"))))
+	f.requireErrno(0, f.apply(writer, first, namespacetest.WrapWrite(f.newUpload(fileInode, 2, "lost"))))
 	f.takeSnapshot(2)
 	f.takeSnapshot(3)
-	f.requireErrno(0, f.apply(writer, nil, namespacetest.WrapConfirmation(10, firstSequence)))
+	f.requireErrno(0, f.apply(writer, nil, namespacetest.WrapConfirmation(fileInode, firstSequence)))
 	_, err := namespace.OpenSnapshot(f.GetStore(0), newSnapshotID(2))
 	require.ErrorIs(t, err, namespace.ErrSnapshotNotReady)
 
 	f.execute(&metapb.NamespaceCommand{UploadDecisions: []*metapb.UploadDecision{{Upload: f.listQueue(metapb.Queue_QUEUE_UPLOADS)[0]}}})
-	f.saveChunk(10, 3, "later")
-	require.Equal(t, []string{"initial", "saved", "saved"}, []string{f.readSnapshot(1, 10), f.readSnapshot(2, 10), f.readSnapshot(3, 10)})
+	f.saveChunk(3, "later")
+	require.Equal(t, []string{"initial", "saved", "saved"}, []string{f.readSnapshot(1), f.readSnapshot(2), f.readSnapshot(3)})
 	require.Equal(t, []uint64{2}, f.listGarbageCounters(), "no snapshot retains the chunk that was rolled back")
 	f.RequireConsistent()
 }
 
 func TestChunkStaysExactlyWhileASnapshotReadsIt(t *testing.T) {
 	f := newFixture(t)
-	f.requireErrno(0, f.write(writer, newCreate(10, "file", "text")))
-	f.saveChunk(10, 1, "before every snapshot")
-	f.requireErrno(0, f.write(writer, f.newUpload(10, 2, "in snapshots 1 and 2")))
+	f.requireErrno(0, f.write(writer, newCreate(fileInode, "file", "text")))
+	f.saveChunk(1, "before every snapshot")
+	f.requireErrno(0, f.write(writer, f.newUpload(fileInode, 2, "in snapshots 1 and 2")))
 	uploadSequence := f.sequence
 	f.takeSnapshot(1)
-	f.requireErrno(0, f.apply(writer, nil, namespacetest.WrapConfirmation(10, uploadSequence)))
+	f.requireErrno(0, f.apply(writer, nil, namespacetest.WrapConfirmation(fileInode, uploadSequence)))
 	f.takeSnapshot(2)
-	f.saveChunk(10, 3, "between snapshots")
-	retained := f.saveChunk(10, 4, "in snapshot 3")
+	f.saveChunk(3, "between snapshots")
+	retained := f.saveChunk(4, "in snapshot 3")
 	f.takeSnapshot(3)
-	f.saveChunk(10, 5, "live")
+	f.saveChunk(5, "live")
 	require.Equal(t, []uint64{1, 3}, f.listGarbageCounters())
 	require.Equal(t, []bool{true}, f.execute(&metapb.NamespaceCommand{Sweeps: []*metapb.ChunkReference{retained}}).IsReferenced)
 	require.EqualValues(t, 2, f.RequireConsistent().RetainedChunkCount)
@@ -184,7 +188,7 @@ func TestChunkStaysExactlyWhileASnapshotReadsIt(t *testing.T) {
 
 	f.DeleteSnapshot(newSnapshotID(2))
 	require.Equal(t, []uint64{1, 3}, f.listGarbageCounters())
-	require.Equal(t, "in snapshots 1 and 2", f.readSnapshot(1, 10))
+	require.Equal(t, "in snapshots 1 and 2", f.readSnapshot(1))
 	f.DeleteSnapshot(newSnapshotID(1))
 	require.Equal(t, []uint64{1, 3, 2}, f.listGarbageCounters())
 	f.DeleteSnapshot(newSnapshotID(3))
@@ -204,8 +208,12 @@ func TestOverlappingDeletionsOfALargeHistoryLeaveNothing(t *testing.T) {
 		f.takeSnapshot(number + 1)
 	}
 	for index := range uint64(fileCount) {
-		unlink := &metapb.Transaction{Entries: []*metapb.EntryStep{{Directory: root, Name: fmt.Append(nil, index), ExpectedInode: 10 + index}}}
-		f.requireErrno(0, f.apply(writer, nil, &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Transaction{Transaction: unlink}}))
+		unlink := &metapb.Transaction{
+			Entries: []*metapb.EntryStep{{Directory: root, Name: fmt.Append(nil, index), ExpectedInode: 10 + index}},
+		}
+		f.requireErrno(0, f.apply(writer, nil, &metapb.NamespaceOperation{
+			Kind: &metapb.NamespaceOperation_Transaction{Transaction: unlink},
+		}))
 	}
 	require.Len(t, f.DescribeTree(newSnapshotID(2))[root].Entries, fileCount, "names that are prefixes of others keep their order")
 
@@ -229,8 +237,8 @@ func TestWriteCopiesARowOnceForEachSnapshot(t *testing.T) {
 		f.requireErrno(0, f.write(writer, write))
 		return f.LastRowCount
 	}
-	overwrite := &metapb.Write{Inode: 10, Extents: newInlineExtent(0, "next")}
-	countRows(newCreate(10, "file", "text"))
+	overwrite := &metapb.Write{Inode: fileInode, Extents: newInlineExtent(0, "next")}
+	countRows(newCreate(fileInode, "file", "text"))
 	baseCount := countRows(overwrite)
 	f.takeSnapshot(1)
 	require.Greater(t, countRows(overwrite), baseCount)
@@ -260,10 +268,10 @@ func TestCheckFindsDamageOfSnapshots(t *testing.T) {
 		},
 	} {
 		f := newFixture(t)
-		f.requireErrno(0, f.write(writer, newCreate(10, "file", "text")))
-		chunk := f.saveChunk(10, 1, "old")
+		f.requireErrno(0, f.write(writer, newCreate(fileInode, "file", "text")))
+		chunk := f.saveChunk(1, "old")
 		f.takeSnapshot(1)
-		f.saveChunk(10, 2, "new")
+		f.saveChunk(2, "new")
 		damage(f, chunk)
 		report, err := fsck.Check(t.Context(), f, fsck.Options{ShardCount: 2})
 		require.NoError(t, err)

@@ -266,7 +266,8 @@ func (current *chain) readState(ctx context.Context, snapshot *client.Snapshot) 
 		}
 		content := make([]byte, inode.Size)
 		_, err = snapshot.OpenFile(&inode.Description).ReadAt(ctx, content, 0)
-		if _, _ = binary.Decode(content, binary.BigEndian, value); err == nil && !bytes.Equal(content, encodeContent(*value, current.fileSize)) {
+		if _, _ = binary.Decode(content, binary.BigEndian, value); err == nil &&
+			!bytes.Equal(content, encodeContent(*value, current.fileSize)) {
 			return fmt.Errorf("the %d bytes of %s are not the content of one write", len(content), filePath)
 		}
 		return err
@@ -282,7 +283,8 @@ func (current *chain) readState(ctx context.Context, snapshot *client.Snapshot) 
 	if tokenCount != 1 {
 		return state, fmt.Errorf("the token has %d names", tokenCount)
 	}
-	err := cmp.Or(readValue(current.prefixes[0]+"overwritten", &state.overwritten), readValue(current.prefixes[1]+"published", &state.published))
+	err := cmp.Or(readValue(current.prefixes[0]+"overwritten", &state.overwritten),
+		readValue(current.prefixes[1]+"published", &state.published))
 	return state, err
 }
 
@@ -307,7 +309,8 @@ func (run *snapshotRun) checkDeletion(ctx context.Context) error {
 	}
 	report, err := fsck.CheckCluster(ctx, run.admin.endpoint, "", false)
 	if err == nil && report.ProblemCount+report.RetainedChunkCount > 0 {
-		return fmt.Errorf("without snapshots, fsck found %d retained chunks, and the problems %v", report.RetainedChunkCount, report.Problems)
+		return fmt.Errorf("without snapshots, fsck found %d retained chunks, and the problems %v", report.RetainedChunkCount,
+			report.Problems)
 	}
 	return err
 }

@@ -57,7 +57,8 @@ func findChange(snapshot *history.Snapshot, change *operation) (isPresent, isCom
 		return isPresent, file.Damage == "" && file.Size == change.Size && slices.Equal(file.Values, []history.Value{change.Value})
 	}
 	isPresent = slices.ContainsFunc(snapshot.JobDirectories[change.Value], func(directory string) bool {
-		return directory != history.SpoolStaging && (change.Kind == history.Write || directory != history.SpoolQueue && change.IsSuccessful())
+		return directory != history.SpoolStaging &&
+			(change.Kind == history.Write || directory != history.SpoolQueue && change.IsSuccessful())
 	})
 	return isPresent, isPresent
 }

@@ -10,7 +10,9 @@ import (
 
 func TestCheckSnapshotsFindsEachBrokenPromise(t *testing.T) {
 	newChange := func(workload history.Workload, kind history.Kind, key string, value history.Value, start history.Time) *operation {
-		return &operation{Workload: workload, Kind: kind, Key: key, Value: value, Size: 8, Start: start, End: start + 5, Outcome: history.Completed}
+		return &operation{
+			Workload: workload, Kind: kind, Key: key, Value: value, Size: 8, Start: start, End: start + 5, Outcome: history.Completed,
+		}
 	}
 	operations := []*operation{
 		newChange(history.Save, history.Write, "before", 2, 10),
