@@ -13,6 +13,7 @@ type Metrics struct {
 	shedRequests      prometheus.Counter
 	delayedRequests   prometheus.Counter
 	orderedReads      prometheus.Counter
+	prefetchedLeases  prometheus.Counter
 	recallTimeouts    prometheus.Counter
 	takeovers         prometheus.Counter
 	handoffs          prometheus.Counter
@@ -40,6 +41,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		shedRequests:      newCounter("kivo_shard_shed_requests_total", "Client requests refused because the replica was overloaded or not serving."),
 		delayedRequests:   newCounter("kivo_shard_delayed_requests_total", "Client requests that waited for admission to the log."),
 		orderedReads:      newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
+		prefetchedLeases:  newCounter("kivo_shard_prefetched_leases_total", "Leases requested ahead of the reads of a new tree."),
 		recallTimeouts:    newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
 		handoffs:          newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
 		fileDelegations:   newCounter("kivo_shard_file_delegations_total", "Single files whose locks were delegated to this region."),

@@ -153,6 +153,7 @@ func (prefetch *treePrefetch) proposeKeys() {
 	for _, key := range prefetch.keys {
 		acquire.Keys = append(acquire.Keys, metapb.EncodeKey(key))
 	}
+	replica.Metrics.prefetchedLeases.Add(float64(len(prefetch.keys)))
 	replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{onApplied: func(entry *appliedEntry) {
 		for _, key := range prefetch.keys {
 			delete(replica.parked.prefetches, key)
