@@ -208,19 +208,20 @@ func (sender *Sender[T]) Run(ctx context.Context, flush func(batch []T) error) e
 	defer sender.Close()
 	sender.setFlush(flush)
 	defer sender.setFlush(nil)
-	limiter := rate.NewLimiter(rate.Every(sender.limits.MinInterval), flushBurstCount)
+	limiter := rate.NewLimiter(rate.Every(sender.limits.MinInterval), flushBurstCount-1)
 	for isClosed := false; !isClosed; {
 		select {
 		case <-sender.wakeup:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if sender.limits.MinInterval > 0 {
-			time.Sleep(limiter.Reserve().Delay())
-		}
 		var err error
 		if isClosed, err = sender.flushQueue(); err != nil {
 			return err
+		}
+		if sender.limits.MinInterval > 0 && !isClosed {
+			// The token is for the next flush, so an item that arrives meanwhile wakes no goroutine.
+			time.Sleep(limiter.Reserve().Delay())
 		}
 	}
 	return nil
