@@ -197,6 +197,27 @@ func TestChunkStaysExactlyWhileASnapshotReadsIt(t *testing.T) {
 	require.Zero(t, namespace.GetRetainedSize(f.GetStore(0)))
 }
 
+func TestLateConfirmationFreesNoChunkThatASnapshotReadsElsewhere(t *testing.T) {
+	f := newFixture(t)
+	f.requireErrno(0, f.write(writer, newCreate(fileInode, "file", "text")))
+	shared := f.saveChunk(1, "headtail")
+	f.requireErrno(0, f.write(writer, &metapb.Write{Inode: fileInode, Extents: newInlineExtent(4, "-")}))
+	upload := f.newUpload(fileInode, 2, "end")
+	upload.TruncateSize, upload.Extents[0].Offset = nil, 5
+	f.requireErrno(0, f.write(writer, upload))
+	uploadSequence := f.sequence
+	f.takeSnapshot(1)
+
+	replacement, err := f.UploadChunk(t.Context(), volume.GetRewriteSession(0), 1, fileInode, []byte("head"))
+	require.NoError(t, err)
+	sources := []*metapb.Extent{{Length: 4, Chunk: shared}}
+	f.execute(&metapb.NamespaceCommand{Rewrite: &metapb.Rewrite{Inode: fileInode, Chunk: replacement, Sources: sources}})
+	f.requireErrno(0, f.apply(writer, nil, namespacetest.WrapConfirmation(fileInode, uploadSequence)))
+	require.False(t, namespace.IsChunkReferenced(f.GetStore(0), shared))
+	require.Empty(t, f.listGarbageCounters())
+	require.Equal(t, "head-end", f.readSnapshot(1))
+}
+
 func TestOverlappingDeletionsOfALargeHistoryLeaveNothing(t *testing.T) {
 	const fileCount = 1500
 	f := newFixture(t)
