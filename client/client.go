@@ -164,6 +164,7 @@ type InodeClient struct {
 	mappings     mappings
 	notifier     *notifier
 	recentLinks  recentLinks
+	firstPages   firstPageFlights
 	// hasHadSession belongs to prepareSession.
 	hasHadSession bool
 	// lockTick is the metacache.Tick of the last lock acquisition. Reads use no older fact without a lease.

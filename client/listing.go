@@ -15,7 +15,7 @@ import (
 // Pages start small, so that the first entries arrive early, and double up to the limit.
 const (
 	firstPageEntryCount = 1024
-	maxPageEntryCount   = 4096
+	maxPageEntryCount   = 16 << 10
 )
 
 // Listing streams the names of a directory in byte order, without "." and "..". A name
@@ -41,7 +41,7 @@ type directoryScan struct {
 	startIndex uint64
 	// nextPage is requested ahead once the caller has read beyond the first page.
 	nextPage *metareader.Page
-	// remainder holds all entries after the page, if a difference has yielded the whole listing.
+	// remainder holds all entries after the page, once the end of the listing has arrived.
 	remainder []metacache.ListingEntry
 }
 
@@ -142,10 +142,15 @@ func (listing *Listing) loadNextPage(ctx context.Context, withAttributes bool) e
 // requestPage asks for the page after the current one, or for the difference from base.
 func (listing *Listing) requestPage(base metacache.ListingBase, withAttributes bool) *metareader.Page {
 	scan := listing.scan
+	limit := min(scan.pageStart+uint64(len(scan.page))+firstPageEntryCount, maxPageEntryCount)
+	if base.IsRepeated {
+		// Pages that follow a slow reader would be too old for the next difference, so one full listing would lead to another.
+		limit = maxPageEntryCount
+	}
 	return listing.inodes.metadata.StartPage(&metapb.ReadDirectory{
 		Directory:    uint64(listing.directory),
 		AfterName:    []byte(scan.lastName),
-		Limit:        uint32(min(scan.pageStart+uint64(len(scan.page))+firstPageEntryCount, maxPageEntryCount)),
+		Limit:        uint32(limit),
 		StartIndex:   scan.startIndex,
 		WithInodes:   withAttributes,
 		BaseIndex:    base.Index,
@@ -153,20 +158,53 @@ func (listing *Listing) requestPage(base metacache.ListingBase, withAttributes b
 	})
 }
 
+// fetchedPage is immutable, because listings share it.
+type fetchedPage struct {
+	entries []metacache.ListingEntry
+	// index is the log index that entries reflect.
+	index uint64
+	isEnd bool
+}
+
 func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) error {
-	scan, cache := listing.scan, listing.inodes.cache
-	var base metacache.ListingBase
-	if scan.lastName == "" {
-		base = cache.GetListingBase(listing.directory, withAttributes)
-	}
-	requested := scan.nextPage
-	if requested == nil {
-		requested = listing.requestPage(base, withAttributes)
-	}
-	scan.nextPage = nil
-	response, err := requested.Wait(ctx)
+	scan := listing.scan
+	page, err := listing.receiveNextPage(ctx, withAttributes)
 	if err != nil {
 		return err
+	}
+	scan.startIndex = cmp.Or(scan.startIndex, page.index)
+	if page.isEnd {
+		scan.remainder = scan.setFirstPageOf(page.entries)
+		return nil
+	}
+	if scan.setPage(page.entries, false); scan.pageStart > 0 {
+		scan.nextPage = listing.requestPage(metacache.ListingBase{}, withAttributes)
+	}
+	return nil
+}
+
+func (listing *Listing) receiveNextPage(ctx context.Context, withAttributes bool) (*fetchedPage, error) {
+	scan, inodes := listing.scan, listing.inodes
+	if scan.lastName == "" {
+		return inodes.firstPages.fetchShared(ctx, flightKey{listing.directory, withAttributes}, func() (*fetchedPage, error) {
+			base := inodes.cache.GetListingBase(listing.directory, withAttributes)
+			return listing.receivePage(ctx, listing.requestPage(base, withAttributes), base, withAttributes)
+		})
+	}
+	requested := scan.nextPage
+	if scan.nextPage = nil; requested == nil {
+		requested = listing.requestPage(metacache.ListingBase{}, withAttributes)
+	}
+	return listing.receivePage(ctx, requested, metacache.ListingBase{}, withAttributes)
+}
+
+// receivePage waits for requested, applies it to base if it is a difference, and caches the result.
+func (listing *Listing) receivePage(
+	ctx context.Context, requested *metareader.Page, base metacache.ListingBase, withAttributes bool,
+) (*fetchedPage, error) {
+	response, err := requested.Wait(ctx)
+	if err != nil {
+		return nil, err
 	}
 	entries := metacache.NewListingEntries(response)
 	for index, fact := range response.GetNames() {
@@ -178,20 +216,11 @@ func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) erro
 	if response.GetIsDifference() {
 		entries = base.Apply(entries)
 	}
-	cache.StoreListingPage(listing.directory, metacache.ListingPage{
+	listing.inodes.cache.StoreListingPage(listing.directory, metacache.ListingPage{
 		ContentVersion: metacache.GetListedVersion(response, listing.directory), Index: response.GetIndex(),
-		AfterName: scan.lastName, Entries: entries, IsEnd: response.GetIsEndOfDirectory(), HasInodes: withAttributes,
+		AfterName: listing.scan.lastName, Entries: entries, IsEnd: response.GetIsEndOfDirectory(), HasInodes: withAttributes,
 	})
-	scan.startIndex = cmp.Or(scan.startIndex, response.GetIndex())
-	if response.GetIsDifference() {
-		scan.remainder = scan.setFirstPageOf(entries)
-		return nil
-	}
-	scan.setPage(entries, response.GetIsEndOfDirectory())
-	if scan.pageStart > 0 && !scan.isEnd {
-		scan.nextPage = listing.requestPage(metacache.ListingBase{}, withAttributes)
-	}
-	return nil
+	return &fetchedPage{entries, response.GetIndex(), response.GetIsEndOfDirectory()}, nil
 }
 
 // setFirstPageOf takes the next page from entries, which reach the end of the directory, and returns the others.

@@ -98,7 +98,10 @@ func (table *offsetTable) decodeOffset(offset uint64) (afterName string, isKnown
 }
 
 func (table *offsetTable) close() {
-	for len(table.prefixes) > 0 {
-		table.forgetOldest()
+	memory := prefixOverhead * len(table.prefixes)
+	for _, prefix := range table.prefixes {
+		memory += len(prefix)
 	}
+	table.totalMemory.Add(-int64(memory))
+	table.prefixes, table.numbers, table.forgottenCount = nil, nil, table.forgottenCount+uint64(len(table.prefixes))
 }

@@ -61,13 +61,16 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 func (attempt *readAttempt) addPage(request *metapb.ReadDirectory, history *listingHistory, isLeasingEntries bool) (errno syscall.Errno) {
 	replica, response := attempt.replica, attempt.response
 	directory, afterName, limit := volume.InodeID(request.Directory), string(request.AfterName), maxPageSize
+	isQueue := replica.leasePolicy.IsQueue(directory)
 	if isLeasingEntries {
 		limit = maxPageSizeWithInodes
+	} else if isQueue && request.Limit != 0 {
+		limit = maxQueuePageSize
 	}
 	if request.Limit != 0 {
 		limit = min(limit, int(request.Limit))
 	}
-	if replica.leasePolicy.IsQueue(directory) {
+	if isQueue {
 		response.Names, response.IsEndOfDirectory, errno = replica.readQueuePage(directory, history, afterName, limit)
 	} else {
 		response.Names, response.IsEndOfDirectory, errno = replica.readPage(directory, afterName, limit)

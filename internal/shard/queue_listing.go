@@ -17,6 +17,8 @@ const (
 	maxQueueListingCount = 32
 	// maxQueueNameCount bounds the names of one queueListing.
 	maxQueueNameCount = 32 << 10
+	// maxQueuePageSize is above maxPageSize, because a page of a queueListing reads nothing from the store.
+	maxQueuePageSize = 16 << 10
 )
 
 // queueListings holds the decoded names of directories that many clients list and consume at once.
@@ -43,7 +45,7 @@ func (replica *Replica) readQueuePage(
 	listing, isCached := replica.queues[directory]
 	if history == nil || namespace.GetEntryCount(replica.store, directory) > maxQueueNameCount || (!isCached && len(replica.queues) == maxQueueListingCount) {
 		delete(replica.queues, directory)
-		return replica.readPage(directory, afterName, limit)
+		return replica.readPage(directory, afterName, min(limit, maxPageSize))
 	}
 	var changes []*metapb.NameState
 	if isCached {

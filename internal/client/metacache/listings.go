@@ -77,7 +77,7 @@ type ListingPage struct {
 	HasInodes bool
 }
 
-// StoreListingPage collects the pages of directory, as long as they are consecutive.
+// StoreListingPage collects the pages of directory, as long as they are consecutive. The entries must not change afterwards.
 // An unfinished listing is part of the cache, so all scans of a directory share one and the capacity bounds them.
 func (cache *Cache) StoreListingPage(directory volume.InodeID, page ListingPage) {
 	key := volume.ListingKey(directory)
@@ -103,7 +103,11 @@ func (cache *Cache) StoreListingPage(directory volume.InodeID, page ListingPage)
 		cache.entries.Remove(key)
 		return
 	}
-	collected.entries, collected.isComplete, collected.storeTime = append(collected.entries, page.Entries...), page.IsEnd, time.Now()
+	if collected.isComplete, collected.storeTime = page.IsEnd, time.Now(); page.AfterName == "" {
+		collected.entries = slices.Clip(page.Entries)
+	} else {
+		collected.entries = append(collected.entries, page.Entries...)
+	}
 	cache.storeLocked(key, &entry{listing: collected}, collected.size)
 }
 
@@ -130,7 +134,9 @@ type ListingBase struct {
 	Index uint64
 	// IsLeased is set if each name has a lease.
 	IsLeased bool
-	entries  []ListingEntry
+	// IsRepeated is set if the client has listed the directory before, even if only in part.
+	IsRepeated bool
+	entries    []ListingEntry
 }
 
 // GetListingBase returns the last complete listing of directory, however old. needsInodes is as in GetListing.
@@ -139,14 +145,15 @@ func (cache *Cache) GetListingBase(directory volume.InodeID, needsInodes bool) L
 	defer cache.mu.Unlock()
 	cached, isCached := cache.entries.Get(volume.ListingKey(directory))
 	if !isCached || !cached.listing.isComplete || needsInodes && !cached.listing.hasInodes {
-		return ListingBase{}
+		return ListingBase{IsRepeated: isCached}
 	}
 	isUnleased := func(listed ListingEntry) bool {
 		name, isCached := cache.entries.Peek(volume.NameKey(directory, listed.Name))
 		return !isCached || name.origin.Lease == nil || name.origin.Lease.IsVoid()
 	}
 	entries := cached.listing.entries
-	return ListingBase{Index: cached.listing.index, IsLeased: needsInodes && !slices.ContainsFunc(entries, isUnleased), entries: entries}
+	isLeased := needsInodes && !slices.ContainsFunc(entries, isUnleased)
+	return ListingBase{Index: cached.listing.index, IsLeased: isLeased, IsRepeated: true, entries: entries}
 }
 
 // Apply returns all entries of the directory, given the difference from base.

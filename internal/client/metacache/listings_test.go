@@ -20,7 +20,7 @@ func TestOverlappingScansOfAChangingDirectoryYieldABase(t *testing.T) {
 		storePage(3, "a", "y")
 		storePage(4, "", "c")
 		storePage(5, "b", "z")
-		require.Equal(t, ListingBase{Index: 1, entries: []ListingEntry{{Name: "a"}, {Name: "y"}}}, cache.GetListingBase(testInode, false))
+		require.Equal(t, ListingBase{Index: 1, IsRepeated: true, entries: []ListingEntry{{Name: "a"}, {Name: "y"}}}, cache.GetListingBase(testInode, false))
 
 		time.Sleep(collectionTimeout)
 		storePage(6, "", "d")
