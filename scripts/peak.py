@@ -237,7 +237,7 @@ def run_benchmark(arguments: argparse.Namespace, output_directory: Path) -> int:
         subprocess.check_output(["taskset", "-pc", arguments.load_cpus, str(os.getpid())])
         while b"starting the load" not in log_path.read_bytes():
             if bench.poll() is not None:
-                sys.exit(f"kivo bench exited before the load started:\n{log_path.read_text(errors='replace')[-1500:]}")
+                sys.exit(f"kivo bench exited before the load started:\n{log_path.read_text(errors='replace')[:1500]}")
             time.sleep(0.1)
         time.sleep(arguments.warmup)
         sampler = Sampler([node["http_address"] for node in layout["nodes"]], [layout["controller_pid"], bench.pid])

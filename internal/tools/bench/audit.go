@@ -163,7 +163,7 @@ func (a *auditor) checkSpools(volume fileSystem, spoolCount int, deliveries, cla
 	addJobs := func(directory string, jobs map[string]bool) error {
 		entries, err := listJobs(volume, path.Join(a.root, directory))
 		for _, entry := range entries {
-			jobs[entry.Name()] = true
+			jobs[entry] = true
 		}
 		return err
 	}

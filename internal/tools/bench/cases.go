@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path"
 	"sync"
@@ -99,13 +98,13 @@ func appendAndRead(r *request, log *openFile) (err error) {
 
 // runSharedGallery lists a directory that all regions use, reads the files that are new in it, and adds one.
 func runSharedGallery(r *request) {
-	var entries []fs.DirEntry
+	var entries []string
 	r.measure(listGalleryOperation, 0, func() (err error) {
 		entries, err = listJobs(r.volume, r.getPath(galleryDirectory))
 		return err
 	})
 	for _, entry := range entries {
-		if name := path.Join(galleryDirectory, entry.Name()); r.seen.addName(name) {
+		if name := path.Join(galleryDirectory, entry); r.seen.addName(name) {
 			r.measure(firstReadOperation, getFileSize(name), func() error { return verifyFileIfSaved(r.volume, r.getPath(name)) })
 		}
 	}

@@ -30,7 +30,7 @@ type coordinator struct {
 	config *Config
 	// command starts a process that calls RunClientProcess.
 	command []string
-	mounter mounter
+	mounter *mounter
 
 	connected sync.WaitGroup
 	started   chan struct{}
@@ -60,7 +60,12 @@ func Run(ctx context.Context, config *Config, command []string) (*Result, error)
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	c := &coordinator{config: config, command: command, mounter: mounter{config: config}, started: make(chan struct{}), result: newResult(config)}
+	mounter, err := newMounter(config)
+	if err != nil {
+		return nil, err
+	}
+	defer mounter.portHolder.Close()
+	c := &coordinator{config: config, command: command, mounter: mounter, started: make(chan struct{}), result: newResult(config)}
 	var slots []*processSlot
 	var observers []fileSystem
 	for _, targets := range config.groupTargets() {
@@ -118,7 +123,7 @@ func (c *coordinator) runLoad(ctx context.Context, slots []*processSlot) error {
 		group.Go(func() error { return c.runSuccessiveProcesses(running, slot) })
 	}
 	c.connected.Wait()
-	startErr := errors.Join(running.Err(), c.openWindow())
+	startErr := c.openWindow(running)
 	group.Go(func() error { return startErr })
 	for _, url := range c.config.MetricsURLs {
 		group.Go(func() error {
@@ -131,8 +136,11 @@ func (c *coordinator) runLoad(ctx context.Context, slots []*processSlot) error {
 	return group.Wait()
 }
 
-func (c *coordinator) openWindow() error {
+func (c *coordinator) openWindow(ctx context.Context) error {
 	defer close(c.started)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	slog.Info("the clients are ready")
 	start := time.Now().Add(reportInterval)
 	if c.config.GetStartTime != nil {

@@ -148,9 +148,8 @@ func (kind deployment) scanNewReleases(r *request) error {
 	if kind.isByLink {
 		directory = linkDirectory
 	}
-	entries, err := r.volume.ReadDir(r.getPath(directory))
-	for _, entry := range entries {
-		release := entry.Name()
+	entries, err := r.volume.ListNames(r.getPath(directory))
+	for _, release := range entries {
 		if strings.HasPrefix(release, ".") || strings.HasPrefix(release, r.config.Host+"-"+r.target.Region+"-") {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,8 +16,12 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
-// closeTimeout bounds the end of a client session.
-const closeTimeout = 10 * time.Second
+const (
+	// closeTimeout bounds the end of a client session.
+	closeTimeout = 10 * time.Second
+	// directoryBufferSize is that of readdir(3) in the GNU C library.
+	directoryBufferSize = 32 << 10
+)
 
 type file interface {
 	io.ReaderAt
@@ -31,7 +36,8 @@ type file interface {
 type fileSystem interface {
 	OpenFile(name string, flags int) (file, error)
 	Stat(name string) (fs.FileInfo, error)
-	ReadDir(name string) ([]fs.DirEntry, error)
+	// ListNames returns the names in a directory, sorted.
+	ListNames(name string) ([]string, error)
 	MkdirAll(name string) error
 	Rename(oldName, newName string) error
 	Link(oldName, newName string) error
@@ -58,13 +64,21 @@ type mountFileSystem string
 func (m mountFileSystem) getPath(name string) string { return filepath.Join(string(m), name) }
 
 func (m mountFileSystem) OpenFile(name string, flags int) (file, error) {
-	// os.OpenFile would add calls to fcntl and epoll_ctl that a C program does not make.
+	descriptor, err := m.openDescriptor(name, flags)
+	if err != nil {
+		return nil, err
+	}
+	return mountFile{os.NewFile(uintptr(descriptor), name)}, nil
+}
+
+// openDescriptor avoids os.OpenFile, which would add calls to fcntl and epoll_ctl that a C program does not make.
+func (m mountFileSystem) openDescriptor(name string, flags int) (int, error) {
 	for {
 		descriptor, err := unix.Open(m.getPath(name), flags|unix.O_CLOEXEC, 0o644)
 		if err == nil {
-			return mountFile{os.NewFile(uintptr(descriptor), name)}, nil
+			return descriptor, nil
 		} else if !errors.Is(err, unix.EINTR) {
-			return nil, &fs.PathError{Op: "open", Path: name, Err: err}
+			return 0, &fs.PathError{Op: "open", Path: name, Err: err}
 		}
 	}
 }
@@ -97,9 +111,30 @@ func (m mountFileSystem) SetTimes(name string, value time.Time) error {
 }
 
 func (m mountFileSystem) Stat(name string) (fs.FileInfo, error) { return os.Stat(m.getPath(name)) }
-func (m mountFileSystem) ReadDir(name string) ([]fs.DirEntry, error) {
-	return os.ReadDir(m.getPath(name))
+
+// ListNames makes the system calls of readdir(3). os.ReadDir has a quarter of its buffer, and allocates twice per name.
+func (m mountFileSystem) ListNames(name string) (names []string, err error) {
+	descriptor, err := m.openDescriptor(name, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(descriptor)
+	buffer := getTransferBuffer(directoryBufferSize)
+	defer transferBuffers.Put(buffer)
+	for records := (*buffer)[:directoryBufferSize]; ; {
+		switch size, err := unix.Getdents(descriptor, records); {
+		case errors.Is(err, unix.EINTR):
+		case err != nil:
+			return nil, &fs.PathError{Op: "getdents", Path: name, Err: err}
+		case size == 0:
+			slices.Sort(names)
+			return names, nil
+		default:
+			_, _, names = unix.ParseDirent(records[:size], -1, names)
+		}
+	}
 }
+
 func (m mountFileSystem) MkdirAll(name string) error { return os.MkdirAll(m.getPath(name), 0o755) }
 func (m mountFileSystem) Remove(name string) error   { return os.Remove(m.getPath(name)) }
 func (mountFileSystem) Close() error                 { return nil }
@@ -129,9 +164,16 @@ func (a *apiFileSystem) OpenFile(name string, flags int) (file, error) {
 }
 
 func (a *apiFileSystem) Stat(name string) (fs.FileInfo, error) { return a.session.Stat(a.ctx, name) }
-func (a *apiFileSystem) ReadDir(name string) ([]fs.DirEntry, error) {
-	return a.session.ReadDir(a.ctx, name)
+
+func (a *apiFileSystem) ListNames(name string) ([]string, error) {
+	entries, err := a.session.ReadDir(a.ctx, name)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
 }
+
 func (a *apiFileSystem) MkdirAll(name string) error { return a.session.MkdirAll(a.ctx, name, 0o755) }
 func (a *apiFileSystem) Remove(name string) error   { return a.session.Remove(a.ctx, name) }
 

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,15 +20,24 @@ const (
 	mountPollInterval = 20 * time.Millisecond
 	// unmountTimeout is the time between SIGTERM and SIGKILL.
 	unmountTimeout = 20 * time.Second
-	// metricsHost is not the source address of outgoing connections, so they never take a port that was found free.
-	metricsHost = "127.0.0.2"
+	// maxStartingMountCount keeps the start of many mounts from delaying the heartbeats of those that run.
+	maxStartingMountCount = 32
 )
 
 // mounter starts one mount for each client process.
 type mounter struct {
 	config *Config
-	// metricsAddresses is the set of the addresses that running mounts use.
-	metricsAddresses sync.Map
+	// portHolder keeps other programs from the port on which each mount serves metrics, at a loopback address of its own.
+	// A port that was only found free could be taken before the mount binds it.
+	portHolder net.Listener
+	mountCount atomic.Uint32
+	starting   chan struct{}
+}
+
+// newMounter returns a mounter whose portHolder the caller must close.
+func newMounter(config *Config) (*mounter, error) {
+	portHolder, err := net.Listen("tcp", "127.0.0.1:0")
+	return &mounter{config: config, portHolder: portHolder, starting: make(chan struct{}, maxStartingMountCount)}, err
 }
 
 // mountProcess is a running "kivo mount".
@@ -49,13 +57,15 @@ type mountProcess struct {
 // startMount returns when the mount is ready.
 func (m *mounter) startMount(ctx context.Context, target Target, name string) (*mountProcess, error) {
 	mount := &mountProcess{path: filepath.Join(m.config.MountDirectory, m.config.RunID+"-"+name), killed: make(chan struct{}), exited: make(chan struct{})}
-	err := os.MkdirAll(mount.path, 0o755)
-	if err == nil {
-		mount.metricsAddress, err = m.reserveMetricsAddress()
-	}
-	if err != nil {
+	if err := os.MkdirAll(mount.path, 0o755); err != nil {
 		return nil, err
 	}
+	m.starting <- struct{}{}
+	defer func() { <-m.starting }()
+	if ctx.Err() != nil {
+		return nil, errors.Join(ctx.Err(), os.Remove(mount.path))
+	}
+	mount.metricsAddress = m.allocateMetricsAddress()
 	stateFile := mount.getStateFile()
 	running, terminate := context.WithCancel(context.WithoutCancel(ctx))
 	command := exec.CommandContext(running, m.config.MountCommand[0], slices.Concat(m.config.MountCommand[1:], []string{
@@ -67,13 +77,11 @@ func (m *mounter) startMount(ctx context.Context, target Target, name string) (*
 	mount.terminate = terminate
 	if err := command.Start(); err != nil {
 		terminate()
-		m.metricsAddresses.Delete(mount.metricsAddress)
 		return nil, errors.Join(err, os.Remove(mount.path))
 	}
 	mount.processGroup = command.Process.Pid
 	go func() {
 		defer close(mount.exited)
-		defer m.metricsAddresses.Delete(mount.metricsAddress)
 		if err := command.Wait(); !errors.Is(err, context.Canceled) {
 			mount.exitErr = err
 		}
@@ -92,20 +100,11 @@ func (m *mounter) startMount(ctx context.Context, target Target, name string) (*
 	}
 }
 
-func (m *mounter) reserveMetricsAddress() (string, error) {
-	for {
-		listener, err := net.Listen("tcp", metricsHost+":0")
-		if err != nil {
-			return "", err
-		}
-		address := listener.Addr().String()
-		if err := listener.Close(); err != nil {
-			return "", err
-		}
-		if _, isReserved := m.metricsAddresses.LoadOrStore(address, nil); !isReserved {
-			return address, nil
-		}
-	}
+// allocateMetricsAddress cycles through the hosts of 127.128.0.0/10.
+func (m *mounter) allocateMetricsAddress() string {
+	number := m.mountCount.Add(1)
+	host := net.IPv4(127, 128+byte(number>>16)%64, byte(number>>8), byte(number))
+	return (&net.TCPAddr{IP: host, Port: m.portHolder.Addr().(*net.TCPAddr).Port}).String()
 }
 
 func (p *mountProcess) ScrapeCounters(ctx context.Context) (Counters, error) {

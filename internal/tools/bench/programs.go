@@ -5,7 +5,6 @@ package bench
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -90,7 +89,7 @@ func (r programRequest) renameFile(oldName, newName string) error {
 // uploadImage makes the name unique by a listing, and gives each file the mode that it already has.
 func uploadImage(r programRequest) {
 	steps := []func() error{func() error {
-		_, err := r.volume.ReadDir(r.getPath(r.root))
+		_, err := r.volume.ListNames(r.getPath(r.root))
 		return err
 	}}
 	var names []string
@@ -142,7 +141,7 @@ func deliverMail(r programRequest) {
 		func() error { return r.volume.Remove(r.getPath(temporary)) },
 		func() error {
 			entries, err := listJobs(r.volume, r.getPath(path.Dir(delivered)))
-			if err == nil && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == path.Base(delivered) }) {
+			if err == nil && !slices.Contains(entries, path.Base(delivered)) {
 				return fmt.Errorf("%w: a listing lacks %s", errWrongAnswer, delivered)
 			}
 			return err

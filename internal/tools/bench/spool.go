@@ -56,7 +56,7 @@ func deliverJob(r *request, job string) {
 // keptListing holds the jobs of a client's last listing that it has not tried.
 type keptListing struct {
 	mu   sync.Mutex
-	jobs []fs.DirEntry
+	jobs []string
 }
 
 // takeJob removes a random job, and returns "" if there is none.
@@ -67,12 +67,12 @@ func (l *keptListing) takeJob(random *rand.Rand) string {
 		return ""
 	}
 	index := random.IntN(len(l.jobs))
-	job := l.jobs[index].Name()
+	job := l.jobs[index]
 	l.jobs[index], l.jobs = l.jobs[0], l.jobs[1:]
 	return job
 }
 
-func (l *keptListing) replaceJobs(jobs []fs.DirEntry) {
+func (l *keptListing) replaceJobs(jobs []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.jobs = jobs
@@ -110,11 +110,11 @@ func tryClaim(r *request, job string) (isClaimed bool) {
 	return isClaimed
 }
 
-func listJobs(volume fileSystem, directory string) ([]fs.DirEntry, error) {
-	entries, err := volume.ReadDir(directory)
+func listJobs(volume fileSystem, directory string) ([]string, error) {
+	entries, err := volume.ListNames(directory)
 	for index := 1; index < len(entries); index++ {
-		if entries[index].Name() == entries[index-1].Name() {
-			return nil, fmt.Errorf("%w: a listing has job %s twice", errWrongAnswer, entries[index].Name())
+		if entries[index] == entries[index-1] {
+			return nil, fmt.Errorf("%w: a listing has job %s twice", errWrongAnswer, entries[index])
 		}
 	}
 	return entries, requireExistence(err)
