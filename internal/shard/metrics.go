@@ -14,6 +14,7 @@ type Metrics struct {
 	delayedRequests   prometheus.Counter
 	orderedReads      prometheus.Counter
 	prefetchedLeases  prometheus.Counter
+	earlyRecalls      prometheus.Counter
 	recallTimeouts    prometheus.Counter
 	takeovers         prometheus.Counter
 	handoffs          prometheus.Counter
@@ -42,6 +43,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		delayedRequests:   newCounter("kivo_shard_delayed_requests_total", "Client requests that waited for admission to the log."),
 		orderedReads:      newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
 		prefetchedLeases:  newCounter("kivo_shard_prefetched_leases_total", "Leases requested ahead of the reads of a new tree."),
+		earlyRecalls:      newCounter("kivo_shard_early_recalls_total", "Changes of a shared queue that waited for recalls before their proposal."),
 		recallTimeouts:    newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
 		handoffs:          newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
 		fileDelegations:   newCounter("kivo_shard_file_delegations_total", "Single files whose locks were delegated to this region."),

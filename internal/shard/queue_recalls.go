@@ -35,6 +35,7 @@ func (replica *Replica) recallBeforeQueueChange(current *call, now time.Time) (i
 	}
 	recalls := replica.subleases.RecallEarly(getBarrierKeys(replica.id, operation), newCause(0, operation), now)
 	if len(recalls) > 0 {
+		replica.Metrics.earlyRecalls.Inc()
 		replica.parked.recalling = append(replica.parked.recalling, recallingOperation{current, recalls, now.Add(ownRecallTimeout)})
 	}
 	return len(recalls) > 0

@@ -60,7 +60,7 @@ type actor struct {
 // workloadConstructors create the files of a workload through creator. All their names start with prefix. The workload is never nil.
 var workloadConstructors = []func(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error){
 	newNameWorkload, newNameWorkload, newAttributeWorkload, newOverwriteWorkload, newAppendWorkload, newCreateWorkload, newLockWorkload, newLockWorkload,
-	newPublishWorkload, newFollowWorkload, newLinkWorkload, newRegionalLockWorkload, newSaveWorkload, newSaveWorkload,
+	newPublishWorkload, newFollowWorkload, newLinkWorkload, newRegionalLockWorkload, newSaveWorkload, newSaveWorkload, newSpoolWorkload,
 }
 
 func (run *scenario) createWorkloads() error {
