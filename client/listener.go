@@ -6,6 +6,7 @@ import (
 
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/stack"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -116,6 +117,7 @@ func (notifier *notifier) invalidateKeys(keys []volume.Key, invalidation Invalid
 	}
 	notifier.countPendingInodes(keys, 1)
 	notifier.start(func() {
+		stack.Reserve()
 		for _, key := range keys {
 			switch key.Kind {
 			case volume.KindName:

@@ -13,6 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk/chunklink"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/stack"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -77,6 +78,7 @@ func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, in
 	defer client.mu.Unlock()
 	upload.isDelayed = client.isDelayedLocked(reference)
 	isStarted := client.startWorkerLocked(func() {
+		stack.Reserve()
 		defer close(upload.done)
 		upload.err = client.storeOrLeaveGroup(ctx, token, reference, data)
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/stack"
 )
 
 const (
@@ -158,6 +159,7 @@ func (cache *Cache) getSpan(reference *metapb.ChunkReference, offset, end uint32
 }
 
 func (cache *Cache) fetch(reference *metapb.ChunkReference, fetched *span, isPrefetch bool) {
+	stack.Reserve()
 	fetched.data, fetched.err = cache.read(cache.ctx, reference, fetched.start, fetched.end-fetched.start)
 	cache.fetchedBytes.Add(float64(len(fetched.data)))
 	if isPrefetch {

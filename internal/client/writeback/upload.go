@@ -9,6 +9,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk/chunkclient"
 	"github.com/kivane/kivo/internal/client/commitqueue"
 	"github.com/kivane/kivo/internal/client/writebuffer"
+	"github.com/kivane/kivo/internal/process/stack"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -28,6 +29,7 @@ func (file *File) startUploadLocked(owner *commit, pack *writebuffer.Pack) {
 	owner.uploads, owner.packs = append(owner.uploads, started), append(owner.packs, pack)
 	owner.StartUpload(started.Upload)
 	file.table.goroutines.Go(func() {
+		stack.Reserve()
 		defer cancel()
 		<-transfer.Done()
 		file.handleUploadEnd(owner, started, transfer.Err())
