@@ -13,6 +13,8 @@ const (
 	pollTime = 60 * time.Microsecond
 	// maxAwakeTime bounds the time between two sleeps, in which the runtime reads the network.
 	maxAwakeTime = 500 * time.Microsecond
+	// maxUnmonitoredTime is the time without a sleep after which the runtime's monitor thread must read the network.
+	maxUnmonitoredTime = 5 * time.Millisecond
 	// minPollingRate is the requests per second from which the reader polls.
 	minPollingRate = 2000
 )
@@ -56,7 +58,7 @@ func (poller *requestPoller) pollRequest(tryRead func() bool) bool {
 	}
 	if poller.wakeTime.IsZero() {
 		poller.wakeTime = now
-	} else if now.Sub(poller.wakeTime) > 2*maxAwakeTime {
+	} else if now.Sub(poller.wakeTime) > maxUnmonitoredTime {
 		// Requests arrive faster than they are served, so the reader may not sleep for long.
 		wakeMonitorThread()
 	}
