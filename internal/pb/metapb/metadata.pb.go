@@ -1421,7 +1421,7 @@ type Lookup struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The client expects to create the name, so an absent name is not leased for reading. It may get a WriteLease.
+	// The client expects to create the name, so an absent name is not leased for reading.
 	IsAbsenceUncached bool `protobuf:"varint,3,opt,name=is_absence_uncached,json=isAbsenceUncached,proto3" json:"is_absence_uncached,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -1348,8 +1348,6 @@ type Progress struct {
 	BlockedIndexes []uint64 `protobuf:"varint,8,rep,packed,name=blocked_indexes,json=blockedIndexes,proto3" json:"blocked_indexes,omitempty"`
 	// The same for write leases. Only grants of write leases wait for these entries. Index 0 means all entries.
 	WriteBlockedIndexes []uint64 `protobuf:"varint,9,rep,packed,name=write_blocked_indexes,json=writeBlockedIndexes,proto3" json:"write_blocked_indexes,omitempty"`
-	// Names whose write leases have outlived the region's right to their directory. No other region may grant one on them.
-	ReservedNames []*Key `protobuf:"bytes,14,rep,name=reserved_names,json=reservedNames,proto3" json:"reserved_names,omitempty"`
 	// Writes whose irrevocable confirmation is on its way to the log.
 	IrrevocableWrites *WriteList `protobuf:"bytes,15,opt,name=irrevocable_writes,json=irrevocableWrites,proto3" json:"irrevocable_writes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1445,13 +1443,6 @@ func (x *Progress) GetBlockedIndexes() []uint64 {
 func (x *Progress) GetWriteBlockedIndexes() []uint64 {
 	if x != nil {
 		return x.WriteBlockedIndexes
-	}
-	return nil
-}
-
-func (x *Progress) GetReservedNames() []*Key {
-	if x != nil {
-		return x.ReservedNames
 	}
 	return nil
 }
@@ -2743,7 +2734,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12last_renewal_index\x18\x04 \x01(\x04R\x10lastRenewalIndex\x12!\n" +
 	"\facting_owner\x18\x05 \x01(\rR\vactingOwner\x122\n" +
-	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xba\x03\n" +
+	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\x89\x03\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1e\n" +
@@ -2755,9 +2746,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\fbarrier_term\x18\x06 \x01(\x04R\vbarrierTerm\x12#\n" +
 	"\rbarrier_index\x18\a \x01(\x04R\fbarrierIndex\x12'\n" +
 	"\x0fblocked_indexes\x18\b \x03(\x04R\x0eblockedIndexes\x122\n" +
-	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\x125\n" +
-	"\x0ereserved_names\x18\x0e \x03(\v2\x0e.kivo.meta.KeyR\rreservedNames\x12C\n" +
-	"\x12irrevocable_writes\x18\x0f \x01(\v2\x14.kivo.meta.WriteListR\x11irrevocableWrites\"E\n" +
+	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\x12C\n" +
+	"\x12irrevocable_writes\x18\x0f \x01(\v2\x14.kivo.meta.WriteListR\x11irrevocableWritesJ\x04\b\x0e\x10\x0f\"E\n" +
 	"\tWriteList\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xec\x01\n" +
@@ -2959,41 +2949,40 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	45, // 25: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
 	45, // 26: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
 	17, // 27: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	45, // 28: kivo.meta.Progress.reserved_names:type_name -> kivo.meta.Key
-	18, // 29: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
-	1,  // 30: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
-	19, // 31: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
-	22, // 32: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	19, // 33: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	25, // 34: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
-	26, // 35: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
-	19, // 36: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	9,  // 37: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
-	29, // 38: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	35, // 39: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	36, // 40: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	29, // 41: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	7,  // 42: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	21, // 43: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	28, // 44: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	24, // 45: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	30, // 46: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	31, // 47: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	33, // 48: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	47, // 49: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	6,  // 50: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	23, // 51: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	29, // 52: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	27, // 53: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	32, // 54: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	32, // 55: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	34, // 56: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	48, // 57: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	50, // [50:58] is the sub-list for method output_type
-	42, // [42:50] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	18, // 28: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
+	1,  // 29: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	19, // 30: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
+	22, // 31: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	19, // 32: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	25, // 33: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
+	26, // 34: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
+	19, // 35: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	9,  // 36: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	29, // 37: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	35, // 38: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	36, // 39: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	29, // 40: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	7,  // 41: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	21, // 42: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	28, // 43: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	24, // 44: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	30, // 45: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	31, // 46: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	33, // 47: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	47, // 48: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	6,  // 49: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	23, // 50: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	29, // 51: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	27, // 52: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	32, // 53: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	32, // 54: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	34, // 55: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	48, // 56: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	49, // [49:57] is the sub-list for method output_type
+	41, // [41:49] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }

@@ -525,13 +525,6 @@ func (m *Progress) CloneVT() *Progress {
 		copy(tmpContainer, rhs)
 		r.WriteBlockedIndexes = tmpContainer
 	}
-	if rhs := m.ReservedNames; rhs != nil {
-		tmpContainer := make([]*Key, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.ReservedNames = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2267,18 +2260,6 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
-	}
-	if len(m.ReservedNames) > 0 {
-		for iNdEx := len(m.ReservedNames) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ReservedNames[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x72
-		}
 	}
 	if len(m.WriteBlockedIndexes) > 0 {
 		var pksize2 int
@@ -4033,12 +4014,6 @@ func (m *Progress) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.ReservedNames) > 0 {
-		for _, e := range m.ReservedNames {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.IrrevocableWrites != nil {
 		l = m.IrrevocableWrites.SizeVT()
@@ -7305,40 +7280,6 @@ func (m *Progress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WriteBlockedIndexes", wireType)
 			}
-		case 14:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReservedNames", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReservedNames = append(m.ReservedNames, &Key{})
-			if err := m.ReservedNames[len(m.ReservedNames)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IrrevocableWrites", wireType)

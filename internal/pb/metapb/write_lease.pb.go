@@ -79,8 +79,8 @@ type AcquireWriteLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	Mode  WriteMode              `protobuf:"varint,2,opt,name=mode,proto3,enum=kivo.meta.WriteMode" json:"mode,omitempty"`
-	// If set, inode is a directory in which the client is about to create a file. The lease
-	// is exclusive. It covers the name until the create applies, and then the new file.
+	// Set by clients of cluster version 3, which have no FirstLease. inode is then a directory, and the
+	// lease is the exclusive one of the file whose create will carry its token.
 	Name []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// If set, the client needs an exclusive lease that covers locks of this kind. It gets id 0 if it must ask the log instead.
 	LockKind      *LockKind `protobuf:"varint,10,opt,name=lock_kind,json=lockKind,proto3,enum=kivo.meta.LockKind,oneof" json:"lock_kind,omitempty"`
@@ -149,12 +149,10 @@ func (x *AcquireWriteLease) GetLockKind() LockKind {
 // WriteLease lasts until the client acknowledges its id, or the ShardLease of Response.lease_epoch ends.
 type WriteLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 if the inode is no regular file or the name is present. Such changes are never buffered, so they need no lease.
+	// 0 if the inode is no regular file. Such changes are never buffered, so they need no lease.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Higher than the token of every earlier lease of the file, in any region.
 	Token uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	// For a create: the name exists.
-	IsNamePresent bool `protobuf:"varint,4,opt,name=is_name_present,json=isNamePresent,proto3" json:"is_name_present,omitempty"`
 	// If set, the client may lock the file without the log while it has the enrollment of this index, with the requested kind.
 	LockEnrollment uint64 `protobuf:"varint,10,opt,name=lock_enrollment,json=lockEnrollment,proto3" json:"lock_enrollment,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -203,13 +201,6 @@ func (x *WriteLease) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
-}
-
-func (x *WriteLease) GetIsNamePresent() bool {
-	if x != nil {
-		return x.IsNamePresent
-	}
-	return false
 }
 
 func (x *WriteLease) GetLockEnrollment() uint64 {
@@ -696,14 +687,13 @@ const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\tlock_kind\x18\n" +
 	" \x01(\x0e2\x13.kivo.meta.LockKindH\x00R\blockKind\x88\x01\x01B\f\n" +
 	"\n" +
-	"_lock_kind\"\x89\x01\n" +
+	"_lock_kind\"g\n" +
 	"\n" +
 	"WriteLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\x12&\n" +
-	"\x0fis_name_present\x18\x04 \x01(\bR\risNamePresent\x12'\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12'\n" +
 	"\x0flock_enrollment\x18\n" +
-	" \x01(\x04R\x0elockEnrollmentJ\x04\b\x03\x10\x04\"\x1d\n" +
+	" \x01(\x04R\x0elockEnrollmentJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x1d\n" +
 	"\vWriteRecall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"`\n" +
 	"\n" +

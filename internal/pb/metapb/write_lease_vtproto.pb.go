@@ -54,7 +54,6 @@ func (m *WriteLease) CloneVT() *WriteLease {
 	r := new(WriteLease)
 	r.Id = m.Id
 	r.Token = m.Token
-	r.IsNamePresent = m.IsNamePresent
 	r.LockEnrollment = m.LockEnrollment
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -312,16 +311,6 @@ func (m *WriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockEnrollment))
 		i--
 		dAtA[i] = 0x50
-	}
-	if m.IsNamePresent {
-		i--
-		if m.IsNamePresent {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Token != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Token))
@@ -775,9 +764,6 @@ func (m *WriteLease) SizeVT() (n int) {
 	if m.Token != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Token))
 	}
-	if m.IsNamePresent {
-		n += 2
-	}
 	if m.LockEnrollment != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockEnrollment))
 	}
@@ -1148,26 +1134,6 @@ func (m *WriteLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsNamePresent", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsNamePresent = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockEnrollment", wireType)
