@@ -153,7 +153,12 @@ func (replica *Replica) respond(current *call, response *metapb.Response) {
 	if response.Status == metapb.Status_STATUS_OK && replica.state != nil {
 		response.Position = replica.state.History.GetPosition(replica.appliedIndex)
 	}
-	current.attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{Response: response}})
+	envelope := &struct {
+		message metapb.ServerMessage
+		kind    metapb.ServerMessage_Response
+	}{}
+	envelope.message.Kind, envelope.kind.Response = &envelope.kind, response
+	current.attachment.connection.Send(&envelope.message)
 	if current.heldResponseSize > 0 {
 		current.getHeldSize().Add(-int64(current.heldResponseSize))
 	}

@@ -51,7 +51,9 @@ func (replica *Replica) getLogView() logView {
 
 // awaitRelease calls finish once condition is met. current is nil if a node asked.
 func (replica *Replica) awaitRelease(condition lease.Condition, current *call, finish func()) {
-	if replica.release.add(&waiter{condition, current.getExemption(), current, finish}, replica.getLogView()) {
+	if len(condition) == 0 && current != nil && !current.attachment.isAbandoned() {
+		finish()
+	} else if replica.release.add(&waiter{condition, current.getExemption(), current, finish}, replica.getLogView()) {
 		finish()
 	}
 }

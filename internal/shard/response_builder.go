@@ -24,6 +24,11 @@ type responseBuilder struct {
 	chainInode   volume.InodeID
 	chain        shardstate.Chain
 	isChainFound bool
+
+	// These hold what a typical response needs, so that it takes few allocations.
+	responseStorage  metapb.Response
+	conditionStorage [4]lease.Requirement
+	offerStorage     [2]offer
 }
 
 // offer is a sublease that the response carries if it has not been recalled by the time it is sent.
@@ -38,7 +43,10 @@ type offer struct {
 }
 
 func (replica *Replica) newResponseBuilder(current *call, now time.Time) *responseBuilder {
-	return &responseBuilder{call: current, replica: replica, now: now, response: &metapb.Response{Index: replica.appliedIndex}}
+	reply := &responseBuilder{call: current, replica: replica, now: now}
+	reply.response, reply.condition, reply.offers = &reply.responseStorage, reply.conditionStorage[:0], reply.offerStorage[:0]
+	reply.response.Index = replica.appliedIndex
+	return reply
 }
 
 func (reply *responseBuilder) getChain(inode volume.InodeID) (chain shardstate.Chain, isFound bool) {

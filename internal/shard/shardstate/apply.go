@@ -59,8 +59,8 @@ type application struct {
 	index  uint64
 	entry  *metapb.LogEntry
 	origin volume.Region
-	// changedKeys holds the keys of Changes.
-	changedKeys map[volume.Key]struct{}
+	// isFenced is State.IsFenced, bound once.
+	isFenced func(volume.SessionID) bool
 }
 
 // Apply executes the entry at index.
@@ -70,7 +70,8 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	if state.Version >= volume.ClusterVersion2 && !isWellFormed(entry) {
 		return refuseMalformed(entry)
 	}
-	apply := &application{State: state, store: store, index: index, entry: entry, origin: volume.Region(entry.Region)}
+	apply := state.startApplication(store, index, entry)
+	defer apply.finish()
 	if state.Version >= volume.ClusterVersion2 {
 		for _, confirmation := range entry.UploadConfirmations {
 			apply.Confirmations = append(apply.Confirmations, apply.applyUploadConfirmation(confirmation))
@@ -111,6 +112,24 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	return apply.Outcome
 }
 
+func (state *State) startApplication(store kv.Writer, index uint64, entry *metapb.LogEntry) *application {
+	apply := &state.application
+	if apply.State == nil {
+		apply.State, apply.isFenced = state, state.IsFenced
+	}
+	apply.store, apply.index, apply.entry, apply.origin = store, index, entry, volume.Region(entry.Region)
+	state.parents.makeRoom()
+	state.parents.isPinned = true
+	return apply
+}
+
+// finish keeps nothing of the entry.
+func (apply *application) finish() {
+	apply.parents.isPinned = false
+	apply.changedKeys.DeleteFunc(func(*struct{}) bool { return true })
+	*apply = application{State: apply.State, isFenced: apply.isFenced}
+}
+
 func (apply *application) applyOperation(operation *metapb.Operation) Disposition {
 	session := volume.SessionID(operation.Session)
 	if apply.IsFenced(session) {
@@ -120,17 +139,17 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 	if operation.Sequence < stored.lowWatermark {
 		return Refused
 	}
-	if apply.Operation = stored.results[operation.Sequence]; apply.Operation != nil {
+	if apply.Operation = stored.find(operation.Sequence); apply.Operation != nil {
 		return Replayed
 	}
 	stored.raiseLowWatermark(apply.store, operation.LowWatermark)
-	predecessor := stored.results[operation.Predecessor]
+	predecessor := stored.find(operation.Predecessor)
 	if operation.Predecessor != 0 && operation.Predecessor < stored.lowWatermark {
 		return Refused
 	}
 	// The oldest unanswered operation is exempt from the limit, so that the low watermark can always rise.
 	// So is the offer of an idle right, which must not take effect with a later copy of its entry.
-	isOverLimit := len(stored.sequences) >= maxResultCount && operation.Sequence > stored.sequences[0] && !apply.entry.IsWriteRightIdle
+	isOverLimit := len(stored.results) >= maxResultCount && operation.Sequence > stored.results[0].sequence && !apply.entry.IsWriteRightIdle
 	if isOverLimit || (operation.Predecessor != 0 && predecessor == nil) {
 		return Blocked
 	}
@@ -206,7 +225,7 @@ func (apply *application) newNamespaceContext() *namespace.Context {
 		Index:     apply.index,
 		Version:   apply.Version,
 		Time:      apply.getTime(),
-		IsFenced:  apply.IsFenced,
+		IsFenced:  apply.isFenced,
 		Observer:  apply,
 		Presence:  apply.presence,
 		Snapshots: apply.Snapshots,

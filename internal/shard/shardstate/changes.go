@@ -31,14 +31,10 @@ type Loss struct {
 // BeforeChange implements namespace.Observer. A change ends the leases of other regions that cover it, unless they are retained.
 func (apply *application) BeforeChange(key volume.Key) {
 	defer apply.forgetParent(key)
-	if _, isKnown := apply.changedKeys[key]; isKnown {
+	if apply.changedKeys.Find(key) != nil {
 		return
 	}
-	if apply.changedKeys == nil {
-		apply.changedKeys = map[volume.Key]struct{}{}
-	}
-	apply.changedKeys[key] = struct{}{}
-
+	apply.changedKeys.FindOrAdd(key)
 	chain, isFound := apply.GetChain(apply.store, key.Inode)
 	change := Change{Key: key, Chain: chain}
 	// No region holds the keys of an inode that does not exist yet: every read of them goes through the log.
@@ -62,6 +58,10 @@ func (apply *application) BeforeChange(key volume.Key) {
 		subtree := volume.SubtreeKey(inode)
 		apply.addLoss(subtree, apply.Leases.Revoke(apply.store, subtree, others&^apply.Leases.GetRetainers(subtree)))
 	}
+	if apply.Changes == nil && key.Kind == volume.KindName {
+		const renameKeyCount = 4
+		apply.Changes = make([]Change, 0, renameKeyCount)
+	}
 	apply.Changes = append(apply.Changes, change)
 }
 
@@ -72,7 +72,7 @@ func (apply *application) AfterCreate(attributes *metapb.Attributes) {
 
 // AfterRemove implements namespace.Observer.
 func (apply *application) AfterRemove(inode volume.InodeID) {
-	apply.parents.Remove(inode)
+	apply.parents.forget(inode)
 	apply.Records.Remove(apply.store, inode)
 	apply.writeRights.Remove(apply.store, inode)
 	// No region holds the keys of an inode that does not exist, so this is no loss.
@@ -84,7 +84,7 @@ func (apply *application) AfterRemove(inode volume.InodeID) {
 
 func (apply *application) forgetParent(key volume.Key) {
 	if key.Kind == volume.KindInode || key.Kind == volume.KindSubtree {
-		apply.parents.Remove(key.Inode)
+		apply.parents.forget(key.Inode)
 	}
 }
 

@@ -1,6 +1,7 @@
 package shardstate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -17,23 +18,42 @@ const maxResultCount = 64 << 10
 type sessionResults struct {
 	session      volume.SessionID
 	lowWatermark uint64
-	// sequences lists the stored results in ascending order.
-	sequences []uint64
-	results   map[uint64]*metapb.OperationResult
+	// results is in ascending order of sequences.
+	results []sessionResult
+}
+
+type sessionResult struct {
+	sequence uint64
+	// result is shared with the store, and never modified.
+	result *metapb.OperationResult
+}
+
+func (stored *sessionResults) search(sequence uint64) (position int, isFound bool) {
+	return slices.BinarySearchFunc(stored.results, sequence, func(other sessionResult, target uint64) int {
+		return cmp.Compare(other.sequence, target)
+	})
+}
+
+// find returns the result of sequence, or nil.
+func (stored *sessionResults) find(sequence uint64) *metapb.OperationResult {
+	if position, isFound := stored.search(sequence); isFound {
+		return stored.results[position].result
+	}
+	return nil
 }
 
 func (state *State) getSessionResults(store kv.Reader, session volume.SessionID) *sessionResults {
 	if loaded := state.sessions[session]; loaded != nil {
 		return loaded
 	}
-	loaded := &sessionResults{session: session, results: map[uint64]*metapb.OperationResult{}}
+	loaded := &sessionResults{session: session}
 	if value, isFound := store.Get(encodeSessionKey(lowWatermarkPrefix, session)); isFound {
 		loaded.lowWatermark = binary.BigEndian.Uint64(value)
 	}
 	store.Scan(loaded.encodeResultKey(loaded.lowWatermark), encodeSessionKey(resultPrefix, session+1), func(key, value []byte) bool {
 		sequence, result := binary.BigEndian.Uint64(key[len(key)-8:]), &metapb.OperationResult{}
 		kv.Decode(key, value, result)
-		loaded.sequences, loaded.results[sequence] = append(loaded.sequences, sequence), result
+		loaded.results = append(loaded.results, sessionResult{sequence, result})
 		return true
 	})
 	state.sessions[session] = loaded
@@ -46,23 +66,28 @@ func (stored *sessionResults) raiseLowWatermark(store kv.Writer, lowWatermark ui
 		return
 	}
 	stored.lowWatermark = lowWatermark
-	store.Set(encodeSessionKey(lowWatermarkPrefix, stored.session), binary.BigEndian.AppendUint64(nil, lowWatermark))
-	count, _ := slices.BinarySearch(stored.sequences, lowWatermark)
+	kv.Set(store, encodeSessionKey(lowWatermarkPrefix, stored.session), binary.BigEndian.AppendUint64(nil, lowWatermark))
+	count, _ := stored.search(lowWatermark)
 	stored.deleteOldest(store, count)
 }
 
 func (stored *sessionResults) add(store kv.Writer, sequence uint64, result *metapb.OperationResult) {
-	position, _ := slices.BinarySearch(stored.sequences, sequence)
-	stored.sequences, stored.results[sequence] = slices.Insert(stored.sequences, position, sequence), result
-	kv.SetMessage(store, stored.encodeResultKey(sequence), result)
+	position, _ := stored.search(sequence)
+	stored.results = slices.Insert(stored.results, position, sessionResult{sequence, result})
+	kv.Put(store, stored.encodeResultKey(sequence), result)
 }
 
 func (stored *sessionResults) deleteOldest(store kv.Writer, count int) {
-	for _, sequence := range stored.sequences[:count] {
-		delete(stored.results, sequence)
-		store.Delete(stored.encodeResultKey(sequence))
+	for _, oldest := range stored.results[:count] {
+		kv.Delete(store, stored.encodeResultKey(oldest.sequence))
 	}
-	stored.sequences = stored.sequences[count:]
+	// Moving the others keeps the array, and costs no more than the deletions.
+	if len(stored.results) <= 2*count {
+		stored.results = slices.Delete(stored.results, 0, count)
+	} else {
+		clear(stored.results[:count])
+		stored.results = stored.results[count:]
+	}
 }
 
 func (stored *sessionResults) encodeResultKey(sequence uint64) []byte {
@@ -71,7 +96,7 @@ func (stored *sessionResults) encodeResultKey(sequence uint64) []byte {
 
 func (state *State) deleteSessionResults(store kv.Writer, session volume.SessionID) {
 	stored := state.getSessionResults(store, session)
-	stored.deleteOldest(store, len(stored.sequences))
+	stored.deleteOldest(store, len(stored.results))
 	if stored.lowWatermark != 0 {
 		store.Delete(encodeSessionKey(lowWatermarkPrefix, session))
 	}

@@ -6,8 +6,6 @@ package shardstate
 import (
 	"fmt"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/lock"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
@@ -25,12 +23,7 @@ const (
 	epochPrefix
 )
 
-const (
-	formatVersion   = 1
-	parentCacheSize = 64 << 10
-	// maxChainLength stops a walk through a parent cycle, which only a faulty client can make.
-	maxChainLength = 64 << 10
-)
+const formatVersion = 1
 
 // State is the in-memory part of a shard's state. Its methods take the store that it was loaded from.
 type State struct {
@@ -50,8 +43,11 @@ type State struct {
 	unsavedFiles  map[volume.InodeID]unsavedFile
 	presence      *namespace.PresenceFilter
 	tombstones    tombstoneTable
-	// parents caches the parents of existing inodes.
-	parents *simplelru.LRU[volume.InodeID, volume.InodeID]
+	parents       parentCache
+	// application is reused by each entry.
+	application application
+	// changedKeys holds the keys of application.Changes.
+	changedKeys lease.KeyMap[struct{}]
 }
 
 // Load reads the state of shard from store, which may be empty.
@@ -63,10 +59,6 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 	clusterVersion := loadVersion(store)
 	if err := clusterVersion.CheckSupported(); err != nil {
 		return nil, fmt.Errorf("shard %d: %w", shard, err)
-	}
-	parents, err := simplelru.NewLRU[volume.InodeID, volume.InodeID](parentCacheSize, nil)
-	if err != nil {
-		return nil, err
 	}
 	tombstones, err := loadTombstoneTable(store)
 	if err != nil {
@@ -90,7 +82,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		writeRights:   lease.LoadWriteRights(store),
 		unsavedFiles:  loadUnsavedFiles(store),
 		tombstones:    tombstones,
-		parents:       parents,
+		parents:       parentCache{byInode: map[volume.InodeID]volume.InodeID{}},
 		presence:      namespace.NewPresenceFilter(),
 	}, nil
 }
@@ -102,39 +94,6 @@ func GetResidentPrefixes() [][]byte {
 
 // IsFenced reports whether the shard refuses all further operations of session.
 func (state *State) IsFenced(session volume.SessionID) bool { return state.fenced.contains(session) }
-
-// Chain lists an inode and then its ancestors, as far as they are in its shard.
-type Chain []volume.InodeID
-
-// GetParent returns the second inode of the chain, or 0.
-func (chain Chain) GetParent() volume.InodeID {
-	if len(chain) < 2 {
-		return 0
-	}
-	return chain[1]
-}
-
-// GetChain returns the chain of inode, and whether the inode exists.
-func (state *State) GetChain(store kv.Reader, inode volume.InodeID) (chain Chain, isFound bool) {
-	const typicalDepth = 8
-	chain = append(make(Chain, 0, typicalDepth), inode)
-	parent, isFound := state.GetParent(store, inode)
-	for parent != 0 && parent != inode && parent.Shard() == state.shard && len(chain) < maxChainLength {
-		inode, chain = parent, append(chain, parent)
-		parent, _ = state.GetParent(store, inode)
-	}
-	return chain, isFound
-}
-
-// GetParent returns a directory that has an entry for inode, or 0. It may be in another shard.
-func (state *State) GetParent(store kv.Reader, inode volume.InodeID) (parent volume.InodeID, isFound bool) {
-	if parent, isFound = state.parents.Get(inode); !isFound {
-		if parent, isFound = namespace.GetParent(store, inode); isFound {
-			state.parents.Add(inode, parent)
-		}
-	}
-	return parent, isFound
-}
 
 // GetOwner returns the region that owns the first inode of chain.
 func (state *State) GetOwner(chain Chain) volume.Region {

@@ -72,21 +72,39 @@ func (view *stateView) GetIndex() uint64 { return view.applied.Index }
 
 // stateBatch implements Batch.
 type stateBatch struct {
-	kv.Writer
-	store      *storage
+	store    *storage
+	keyspace kv.Keyspace
+	// batch and writer are nil until they are needed, which they never are for a machine that defers.
 	batch      *pebble.Batch
+	writer     kv.Writer
 	group      raftgroup.GroupID
 	applied    *raftgrouppb.AppliedState
 	isFinished bool
 }
 
 func (store *storage) newStateBatch(group raftgroup.GroupID, keyspace kv.Keyspace, applied *raftgrouppb.AppliedState) *stateBatch {
-	batch := store.state.NewIndexedBatch()
-	return &stateBatch{Writer: keyspace.NewWriter(batch), store: store, batch: batch, group: group, applied: applied}
+	return &stateBatch{store: store, keyspace: keyspace, group: group, applied: applied}
+}
+
+func (batch *stateBatch) openWriter() kv.Writer {
+	if batch.writer == nil {
+		batch.batch = batch.store.state.NewIndexedBatch()
+		batch.writer = batch.keyspace.NewWriter(batch.batch)
+	}
+	return batch.writer
+}
+
+func (batch *stateBatch) Get(key []byte) ([]byte, bool) { return batch.openWriter().Get(key) }
+func (batch *stateBatch) Set(key, value []byte)         { batch.openWriter().Set(key, value) }
+func (batch *stateBatch) Delete(key []byte)             { batch.openWriter().Delete(key) }
+
+func (batch *stateBatch) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	batch.openWriter().Scan(start, end, visit)
 }
 
 func (batch *stateBatch) Commit() {
 	batch.finish()
+	batch.openWriter()
 	batch.store.commitState(batch.batch, batch.group, encodeAppliedState(batch.applied))
 }
 
@@ -108,7 +126,11 @@ func (batch *stateBatch) finish() {
 	batch.isFinished = true
 }
 
-func (batch *stateBatch) close() { batch.store.check(batch.batch.Close()) }
+func (batch *stateBatch) close() {
+	if batch.batch != nil {
+		batch.store.check(batch.batch.Close())
+	}
+}
 
 func (store *storage) commitState(batch *pebble.Batch, group raftgroup.GroupID, encodedAppliedState []byte) {
 	store.check(batch.Set(getAppliedStateKey(group), encodedAppliedState, nil))

@@ -161,9 +161,14 @@ func (m *mutation) applyBatch(batch *metapb.Batch, result *metapb.NamespaceResul
 func PredictKeys(shard volume.ShardID, operation *metapb.NamespaceOperation) []volume.Key {
 	var keys []volume.Key
 	add := func(key volume.Key) {
-		if key.Inode != 0 && key.Inode.Shard() == shard {
-			keys = append(keys, key)
+		if key.Inode == 0 || key.Inode.Shard() != shard {
+			return
 		}
+		if keys == nil {
+			const createKeyCount = 3
+			keys = make([]volume.Key, 0, createKeyCount)
+		}
+		keys = append(keys, key)
 	}
 	addName := func(directory uint64, name []byte) {
 		add(volume.NameKey(volume.InodeID(directory), string(name)))

@@ -89,11 +89,11 @@ func loadWaiter(store kv.Reader, usage *metapb.Usage, session volume.SessionID, 
 }
 
 // hasEarlierWaiter reports whether an operation before the checked one waits for key in mode.
-func (checker *claimChecker) hasEarlierWaiter(key volume.Key, mode waitMode) (isFound bool) {
+func (checker *claimChecker) hasEarlierWaiter(key volume.Key, mode waitMode) bool {
 	if checker.usage.WaiterCount == 0 {
 		return false
 	}
-	position := uint64(math.MaxUint64)
+	isFound, position := false, uint64(math.MaxUint64)
 	if checker.waiter != nil {
 		position = checker.waiter.Position
 	}
