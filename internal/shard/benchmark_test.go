@@ -34,6 +34,7 @@ type loopback struct {
 	reports                         []*metapb.Progress
 	recallIDs                       []uint64
 	response                        *metapb.Response
+	firstLease                      *metapb.WriteLease
 }
 
 func (run *loopback) GetSession() volume.SessionID { return 1 }
@@ -47,6 +48,8 @@ func (run *loopback) NextID() uint64 {
 func (run *loopback) Send(message *metapb.ServerMessage) {
 	if id := message.GetInvalidation().GetId() | message.GetWriteRecall().GetId(); id != 0 {
 		run.recallIDs = append(run.recallIDs, id)
+	} else if first := message.GetFirstLease(); first != nil {
+		run.firstLease = first.WriteLease
 	} else {
 		run.response = message.GetResponse()
 	}
@@ -122,7 +125,7 @@ func (run *loopback) flushStores() {
 	}
 }
 
-func (run *loopback) serveRequest(request *metapb.Request) *metapb.Response {
+func (run *loopback) serveRequest(request *metapb.Request) {
 	run.response = nil
 	run.replicas[east].Serve(run.attachment, request, run.now, run.now)
 	run.replicas[east].Advance(run.now)
@@ -132,14 +135,13 @@ func (run *loopback) serveRequest(request *metapb.Request) *metapb.Response {
 	if response := run.response; response == nil || response.Status != 0 || response.Errno|response.Result.GetNamespace().GetErrno() != 0 {
 		run.tb.Fatalf("request %v has the response %v", request, response)
 	}
-	return run.response
 }
 
 func (run *loopback) serveOperation(change *metapb.NamespaceOperation) {
 	run.lastSequence++
 	operation := metapb.NewOperation(change)
 	operation.Sequence, operation.LowWatermark = run.lastSequence, run.lastSequence
-	run.serveRequest(&metapb.Request{Kind: &metapb.Request_Operation{Operation: operation}})
+	run.serveRequest(&metapb.Request{Kind: &metapb.Request_Operation{Operation: operation}, NeedsFirstLease: change.GetWrite().GetCreate() != nil})
 }
 
 func (run *loopback) serveWrite(write *metapb.Write) {
@@ -164,9 +166,11 @@ func (run *loopback) makeDirectories(depth uint32) uint64 {
 func (run *loopback) saveFile(directory uint64, number uint32) {
 	name, inode := strconv.AppendUint(nil, uint64(number)*0x9e3779b97f4a7c15, 36), uint64(volume.NewInodeID(0, 1, number))
 	lookup := &metapb.Lookup{Directory: directory, Name: name, IsAbsenceUncached: true}
-	granted := run.serveRequest(&metapb.Request{Kind: &metapb.Request_Lookup{Lookup: lookup}}).WriteLease
-	fence, chunk := &metapb.WriteFence{Token: granted.Token}, &metapb.ChunkReference{Session: 1, Counter: uint64(number), Inode: inode, Size: 10_000}
-	run.serveWrite(&metapb.Write{Inode: inode, Fence: fence, Create: &metapb.Create{Directory: directory, Name: name, Mode: 0o644}})
+	run.serveRequest(&metapb.Request{Kind: &metapb.Request_Lookup{Lookup: lookup}})
+	run.serveWrite(&metapb.Write{Inode: inode, Create: &metapb.Create{Directory: directory, Name: name, Mode: 0o644}})
+	granted := run.firstLease
+	fence := &metapb.WriteFence{Token: granted.Token}
+	chunk := &metapb.ChunkReference{Session: 1, Counter: uint64(number), Inode: inode, Size: 10_000}
 	run.serveWrite(&metapb.Write{
 		Inode: inode, Fence: fence, Extents: []*metapb.Extent{{Length: chunk.Size, Chunk: chunk}}, UnconfirmedChunks: []*metapb.ChunkReference{chunk},
 	})
