@@ -159,7 +159,9 @@ func (d definition) evaluate(run *history.History) Finding {
 		}
 	}
 	if d.runAll != nil {
-		d.runAll(&finding, &history.History{Operations: operations, Faults: run.Faults, Snapshots: run.Snapshots})
+		filtered := *run
+		filtered.Operations = operations
+		d.runAll(&finding, &filtered)
 	} else {
 		for _, keyOperations := range groupByKey(operations) {
 			d.runKey(&finding, keyOperations)

@@ -25,8 +25,7 @@ func TestImpairedMountFailsNoReadWhileItsSessionLives(t *testing.T) {
 		{"write whose lease may have expired", history.Write, history.Session{Mount: "east-0", End: toTime(90)}, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			finding := Finding{similarCounts: make(map[violationClass]int)}
-			checkAvailability(&finding, &history.History{
+			finding := definition{runAll: checkAvailability}.evaluate(&history.History{
 				Faults:   []*history.Fault{{Start: toTime(49), End: toTime(54), Impaired: []string{"east"}}},
 				Sessions: []*history.Session{&test.session},
 				Operations: []*operation{
