@@ -6,3 +6,11 @@
 - **Fix.** The commit index is stored whenever it may cover a configuration change. Followers report how far a restart would keep their configuration. The swap is pending, for health, node removal and the deletion of the old replica, until a majority and every connected voter have stored its end. A voter that is down is not awaited, because it may itself need a swap.
 - **Test.** `regression/consensus/restart_revives_joint_configuration.py` and `regression/history/restart_reverts_to_joint_configuration.py`; `TestFinishedSwapSurvivesPowerLossAndLossOfAnotherRegion` and `TestSwapIsPendingUntilEveryVoterHasStoredItsEnd` in `internal/storage/rafthost`.
 - **Cost** (reasoned, not timed). A few more log writes per configuration change, and up to 0.5 s more until a swap is reported.
+
+## The removed voter has the longest log
+
+- **Found by** the simulation. All nodes lost power 0.1 s after a swap, and the leader's disk was then wiped.
+- **Cause.** Only the removed voter had stored the commit of the swap's end, and one later entry. It could not campaign, and it rejected the other two, whose joint configuration needed its vote.
+- **Fix.** A replica that is no voter adds a committed index and its term to such a rejection. A candidate that has that entry commits it, and so leaves the joint configuration.
+- **Rejected** (reasoned): letting the removed voter campaign. etcd raft refuses that, and it would have to lead a group that it is not in.
+- **Test.** `configuration_test.go` in `internal/storage/raftgroup`.

@@ -193,8 +193,10 @@ type RaftMessage struct {
 	// In a heartbeat response, unless 0: the follower has lost its state, and needs one at this index or later.
 	// Also in a rejection of a pre-vote, where log_term is the term of that index.
 	RequiredStateIndex uint64 `protobuf:"varint,17,opt,name=required_state_index,json=requiredStateIndex,proto3" json:"required_state_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In a rejection of a pre-vote by a replica that is no voter, unless 0: the term of the committed entry at index commit.
+	CommitTerm    uint64 `protobuf:"varint,18,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -342,6 +344,13 @@ func (x *RaftMessage) GetSettledIndex() uint64 {
 func (x *RaftMessage) GetRequiredStateIndex() uint64 {
 	if x != nil {
 		return x.RequiredStateIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
 	}
 	return 0
 }
@@ -1181,7 +1190,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	" \x03(\v2\x1d.kivo.raftgroup.RemovalNoticeR\x0eremovalNotices\x12;\n" +
 	"\tchecksums\x18\v \x03(\v2\x1d.kivo.raftgroup.StateChecksumR\tchecksums\x12#\n" +
 	"\rlatency_probe\x18\x14 \x01(\x04R\flatencyProbe\x12.\n" +
-	"\x13latency_probe_reply\x18\x15 \x01(\x04R\x11latencyProbeReply\"\x97\x04\n" +
+	"\x13latency_probe_reply\x18\x15 \x01(\x04R\x11latencyProbeReply\"\xb8\x04\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1201,7 +1210,9 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\x10replicated_index\x18\x0e \x01(\x04R\x0freplicatedIndex\x12#\n" +
 	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rsettled_index\x18\x10 \x01(\x04R\fsettledIndex\x120\n" +
-	"\x14required_state_index\x18\x11 \x01(\x04R\x12requiredStateIndex\"L\n" +
+	"\x14required_state_index\x18\x11 \x01(\x04R\x12requiredStateIndex\x12\x1f\n" +
+	"\vcommit_term\x18\x12 \x01(\x04R\n" +
+	"commitTerm\"L\n" +
 	"\n" +
 	"SyncNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +

@@ -100,6 +100,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.AppliedIndex = m.AppliedIndex
 	r.SettledIndex = m.SettledIndex
 	r.RequiredStateIndex = m.RequiredStateIndex
+	r.CommitTerm = m.CommitTerm
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -597,6 +598,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.RequiredStateIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredStateIndex))
@@ -1660,6 +1668,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.RequiredStateIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredStateIndex))
+	}
+	if m.CommitTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2801,6 +2812,25 @@ func (m *RaftMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredStateIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
+			}
+			m.CommitTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

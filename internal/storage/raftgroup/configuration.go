@@ -121,6 +121,17 @@ func (replica *replica) isSwapPending() bool {
 	return len(replica.configuration.GetOutgoingVoters()) > 0 || replica.settledIndex < replica.swapIndex
 }
 
+// adoptCommitIndex takes the commit index from a removed replica's rejection of a pre-vote, if the log has that entry.
+// That replica cannot campaign. A candidate that has lost the commit of the removal in a crash would need its vote for ever.
+func (replica *replica) adoptCommitIndex(rejection *raftgrouppb.RaftMessage) {
+	status, index := replica.rawNode.BasicStatus(), rejection.Commit
+	if status.Lead != 0 || index <= status.GetCommit() || index > replica.lastIndex || replica.getTerm(index) != rejection.CommitTerm {
+		return
+	}
+	replica.stepCommitIndex(rejection.From, status.GetTerm(), index)
+	_ = replica.rawNode.ForgetLeader() // Raft returns errors only for proposals.
+}
+
 // receiveMembershipRequest returns a notice if the requester has been removed.
 func (replica *replica) receiveMembershipRequest(request *raftgrouppb.MembershipRequest) *raftgrouppb.RemovalNotice {
 	if request.AppliedIndex == 0 {

@@ -56,11 +56,15 @@ func (replica *replica) commitEarly() bool {
 		replica.getTerm(index) != term || !replica.isEarlyCommitQuorum(replica.leader) {
 		return false
 	}
-	replica.step(&raftpb.Message{
-		Type: raftpb.MsgHeartbeat.Enum(), From: new(replica.leader), To: &replica.id,
-		Term: new(term), Commit: new(index), Context: []byte(earlyCommitContext),
-	})
+	replica.stepCommitIndex(replica.leader, term, index)
 	return true
+}
+
+// stepCommitIndex tells Raft that index is committed, in a heartbeat whose response is not sent.
+func (replica *replica) stepCommitIndex(sender, term, index uint64) {
+	replica.step(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: &sender, To: &replica.id, Term: &term, Commit: &index, Context: []byte(earlyCommitContext),
+	})
 }
 
 // isRedundantAfterEarlyCommit reports whether message is the response to a

@@ -202,6 +202,9 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 		replica.observeResponse(wire)
 	}
 	replica.step(fromWireMessage(wire))
+	if messageType == raftpb.MsgPreVoteResp && wire.CommitTerm > 0 {
+		replica.adoptCommitIndex(wire)
+	}
 	if messageType == raftpb.MsgPreVoteResp && wire.RequiredStateIndex > 0 {
 		replica.sendStateToVoter(wire.From, wire.RequiredStateIndex, wire.LogTerm)
 	}
@@ -348,6 +351,8 @@ func (replica *replica) sendMessage(message *raftpb.Message) {
 		}
 	case message.GetType() == raftpb.MsgPreVoteResp && message.GetReject() && replica.isStateLost():
 		wire.RequiredStateIndex, wire.LogTerm = replica.truncatedIndex, replica.getTerm(replica.truncatedIndex)
+	case message.GetType() == raftpb.MsgPreVoteResp && message.GetReject() && !replica.isVoter(replica.id):
+		wire.Commit, wire.CommitTerm = replica.dispatchedIndex, replica.getTerm(replica.dispatchedIndex)
 	}
 	replica.peers.sendRaftMessage(wire)
 }
