@@ -18,6 +18,14 @@ in order to pass the processor on, and woke another thread for it.
 The arrivals, their random numbers, the concurrency limit and the checks are unchanged. Without `CAP_SYS_NICE` the monitor cannot be slowed down,
 and the workers share few processors as before.
 
+**What failed.** The first slack was 200 ms. About one collection in seven then polled for that long, since only the monitor takes the processor of a thread that enters
+a system call at the wrong moment. Collections were also frequent, probably because each processor's cached spans count as heap. The slack is now 50 ms, and the heap may grow ninefold.
+
+A listing now makes the calls of glibc's `readdir`, with a buffer of 32 KiB. Go's `os.ReadDir` has 8 KiB, and so took the directory's lock four times as often.
+
+**Mounts that did not start.** Two runs aborted while their mounts were starting, and neither kept the cause. One race was found by reading: a mount's metrics port was only
+found free, and a later probe could hold it while the mount bound it. Each mount now has a loopback address of its own, and 32 start at a time.
+
 ## The proxy
 
 A delayed segment passed through two goroutines, a channel and a timerfd of its own. One event loop per region now reads, queues and writes it, with raw

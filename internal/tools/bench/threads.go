@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"time"
@@ -15,7 +16,10 @@ const (
 	// requestsPerProcessor is a rate, per second, that leaves a processor mostly idle.
 	requestsPerProcessor = 500
 	// monitorTimerSlack is the period of the runtime's monitor thread in a process whose workers block their threads.
-	monitorTimerSlack = 200 * time.Millisecond
+	// It is also the longest time for which a collection waits for a worker that has just entered a system call.
+	monitorTimerSlack = 50 * time.Millisecond
+	// blockingGCPercent makes collections rare there. Each starts a thread per processor, and its pauses count as latency.
+	blockingGCPercent = 800
 	// spareProcessorCount is for the goroutines of a client process that are not workers.
 	spareProcessorCount = 4
 )
@@ -37,6 +41,7 @@ func newThreadPolicy(assigned assignment) *threadPolicy {
 	}
 	if policy.isBlocking = slowDownMonitor() == nil; policy.isBlocking {
 		runtime.GOMAXPROCS(2 * spareProcessorCount)
+		debug.SetGCPercent(blockingGCPercent)
 	} else {
 		// Without an idle processor the monitor acts at once, and then sleeps.
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+int(config.Rate/float64(config.ProcessCount)/requestsPerProcessor)))
