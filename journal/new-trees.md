@@ -60,7 +60,7 @@ So a serial scan of more than about 120 files misses 300 ms. The slowest scans b
 
 ## What failed
 
-- The scan rule first applied to every new directory. It then cost a directory of uploads one slow save. It now needs a directory with subdirectories.
+- The scan rule first applied to every new directory. It then leased directories of uploads between two saves, which delays the next one. It now needs a directory with subdirectories.
 - After a write had ended a tree's lease, the retry leased the unwritten subdirectories, and their names in the root still cost eight trips. It now leases that listing too.
 
 ## What remains

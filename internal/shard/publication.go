@@ -83,7 +83,8 @@ func (prefetch *treePrefetch) resolvePublication(publication *metapb.Publication
 	}
 	if inode != 0 {
 		request := prefetch.getRequest(inode)
-		request.Publications = append(request.Publications, &metapb.Publication{Inode: uint64(inode), LinkDirectory: linkDirectory, Path: []byte(path)})
+		rest := &metapb.Publication{Inode: uint64(inode), LinkDirectory: linkDirectory, Path: []byte(path)}
+		request.Publications = append(request.Publications, rest)
 	}
 	return 0
 }

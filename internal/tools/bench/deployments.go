@@ -50,7 +50,8 @@ func newDeploymentWorkload(kind deployment) workload {
 	return created
 }
 
-// listTree returns the directories of a release, each after its parent, and its files. The root has no file, so the directories spread over the shards.
+// listTree returns the directories of a release, each after its parent, and its files.
+// The root has no file, so the directories spread over the shards.
 func listTree(config *Config, release string) (directories, files []string) {
 	directories = []string{"."}
 	for index := 1; index < max(2, config.DirectoryCount); index++ {
