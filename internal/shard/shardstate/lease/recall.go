@@ -108,15 +108,24 @@ func (holder *Holder) dropFinishedRecalls() {
 	}
 }
 
+// watchHolder must accompany each new recall and each disconnection of holder.
+func (table *Subleases) watchHolder(holder *Holder) {
+	if !holder.isWatched {
+		holder.isWatched, table.watched = true, append(table.watched, holder)
+	}
+}
+
 // Expire drops the subleases of the holders whose lease has run out while they
 // have an outstanding acknowledgement or are disconnected. It returns the recalls that timed out.
 func (table *Subleases) Expire(now time.Time) []*Recall {
 	var expired []*Holder
-	for _, holder := range table.holders {
-		if (holder.isDisconnected || len(holder.recalls) > 0) && holder.isExpired(now) {
+	table.watched = slices.DeleteFunc(table.watched, func(holder *Holder) bool {
+		holder.isWatched = len(holder.recalls) > 0 || holder.isDisconnected && table.holders[holder.id] == holder
+		if holder.isWatched && holder.isExpired(now) {
 			expired = append(expired, holder)
 		}
-	}
+		return !holder.isWatched
+	})
 	var timedOut []*Recall
 	for _, holder := range sortHolders(expired) {
 		if recalls := slices.Collect(maps.Values(holder.recalls)); table.resetIfExpired(holder, now) {
@@ -148,7 +157,7 @@ func (table *Subleases) IsBlocking(requirement Requirement, exemption Exemption)
 // GetRecalls returns the outstanding recalls.
 func (table *Subleases) GetRecalls() []*Recall {
 	var recalls []*Recall
-	for _, holder := range table.holders {
+	for _, holder := range table.watched {
 		recalls = slices.AppendSeq(recalls, maps.Values(holder.recalls))
 	}
 	return recalls
@@ -171,6 +180,7 @@ func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cau
 		}
 	}
 	holder.recalls[recall.ID] = recall
+	table.watchHolder(holder)
 	if holder.recallOrder = append(holder.recallOrder, recall); len(holder.recallOrder) == 1 {
 		holder.setRecallTime(now)
 	}

@@ -46,6 +46,8 @@ type Holder struct {
 	pendingKeys []volume.Key
 	// isDisconnected means that no acknowledgement or renewal can arrive any more.
 	isDisconnected bool
+	// isWatched means that the holder is in Subleases.watched.
+	isWatched bool
 }
 
 // NewHolder returns a holder with no subleases, which can be renewed at once. Connect adds it to a table.
@@ -64,9 +66,11 @@ type holderID uint32
 type Subleases struct {
 	holders    map[holderID]*Holder
 	lastHolder holderID
-	keys       keyTable
-	count      int
-	lastGrant  GrantID
+	// watched contains the holders that Expire can affect, so that a tick costs nothing for an idle client.
+	watched   []*Holder
+	keys      keyTable
+	count     int
+	lastGrant GrantID
 	// recallsByKey and recallsByIndex contain the outstanding recalls.
 	recallsByKey   KeyMap[[]*Recall]
 	recallsByIndex map[uint64][]*Recall
@@ -121,6 +125,7 @@ func (table *Subleases) Connect(holder *Holder) {
 // out, because its kernel may still serve them, unless the client has returned them.
 func (table *Subleases) Disconnect(holder *Holder, isReturned bool) {
 	holder.isDisconnected = true
+	table.watchHolder(holder)
 	if isReturned {
 		table.reset(holder)
 	}
