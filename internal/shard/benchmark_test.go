@@ -94,9 +94,9 @@ func (run *loopback) runStep() {
 		run.replicas[east].GetLiveness().Renew(run.attachment, run.now)
 		run.flushStores()
 	}
-	for position := 0; position < len(run.proposals); position++ {
+	for ; len(run.proposals) > 0; run.proposals = run.proposals[1:] {
 		run.lastIndex++
-		entries := []raftgroup.Entry{{Index: run.lastIndex, Term: 1, Data: run.proposals[position]}}
+		entries := []raftgroup.Entry{{Index: run.lastIndex, Term: 1, Data: run.proposals[0]}}
 		run.replicas[east].Append(shard.DecodeAppended(0, entries), run.now)
 		for _, replica := range run.replicas {
 			replica.Apply(shard.DecodeCommitted(entries), run.now)
@@ -110,7 +110,7 @@ func (run *loopback) runStep() {
 	if len(run.recallIDs) > 0 {
 		run.replicas[east].Acknowledge(run.attachment, run.recallIDs, run.now)
 	}
-	run.proposals, run.reports, run.recallIDs = run.proposals[:0], run.reports[:0], nil
+	run.reports, run.recallIDs = run.reports[:0], nil
 	for _, replica := range run.replicas {
 		replica.Advance(run.now)
 	}
@@ -150,7 +150,7 @@ func (run *loopback) serveWrite(write *metapb.Write) {
 
 // makeDirectories returns the last of depth nested directories.
 func (run *loopback) makeDirectories(depth uint32) uint64 {
-	directory := uint64(root)
+	directory := root
 	for level := range depth {
 		inode := uint64(volume.NewInodeID(0, 2, level+1))
 		run.serveOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Transaction{Transaction: &metapb.Transaction{

@@ -57,7 +57,8 @@ func (state *State) GetChain(store kv.Reader, inode volume.InodeID) (chain Chain
 	if cap(parents.freeBlock) < typicalChainLength {
 		parents.freeBlock = make(Chain, 0, chainBlockLength)
 	}
-	chain = append(parents.freeBlock, inode)
+	chain = parents.freeBlock
+	chain = append(chain, inode)
 	parent, isFound := state.GetParent(store, inode)
 	isComplete := isFound
 	for parent != 0 && parent != inode && parent.Shard() == state.shard && len(chain) < maxChainLength {
