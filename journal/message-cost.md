@@ -54,7 +54,7 @@ east and west, in the three runs with little steal.
 
 | Option | Result |
 |---|---|
-| The event loop runs at most every 0.5 ms; every 1 ms | 8% and 25% less CPU time on the hub, but 0.9 and 2.3 ms more at p50 (host). The goal leaves 4.5 ms in all, and batches grow by themselves when CPU time is short. The commit "Pace the event loop" has it, and the next one removes it. |
+| The event loop runs at most every 0.5 ms; every 1 ms | 8% and 25% less CPU time on the hub, but 0.9 and 2.3 ms more at p50 (host). The goal leaves 4.5 ms in all, and batches grow by themselves when CPU time is short. The commit "Pace the event loop" has it, and the next one removes it. A [later design](log-path.md) adopts the interval of 1 ms. |
 | Each mesh link flushes at most every 0.5 ms | 2.31–2.39 cores against 2.37–2.58 (host): too little to tell. |
 | Garbage collection every 10 s, with up to 2 GiB of garbage (cb1e6f4, removed in 3e72421) | A wrong guess. A trace had shown marking for 6% of the time. But the record cache enlarged the live heap, which spaces collections anyway. In the quietest pair of runs p99 was 37.5/38.1 ms with it and 38.2/37.9 without, at the same CPU time and 160 MB more memory. On VMs, touching the fresh pages added about 40% to system time in the first seconds. |
 | A state memtable of 16 MiB, not 64 | 2.3 against 2.5 to 2.6 cores of user time (VMs, one run), within the spread of the machines. It would also flush more often. |

@@ -142,7 +142,8 @@ func (connection *frameConnection) sendValue(kind frameKind, codec encoding.Code
 	return nil
 }
 
-// getDefaultMessage returns value if valueCodec is the default one, whose messages are coded inside their frame's buffer. Otherwise it returns nil.
+// getDefaultMessage returns value if valueCodec is the default one, whose messages are coded inside their frame's buffer.
+// Otherwise it returns nil.
 func getDefaultMessage(valueCodec encoding.CodecV2, value any) vtMessage {
 	if _, isDefault := valueCodec.(codec); !isDefault {
 		return nil

@@ -100,7 +100,8 @@ func TestFailedInlineFlushEndsRun(t *testing.T) {
 func TestMinIntervalBatchesOnlyFrequentItems(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var flushCount, itemCount atomic.Int64
-		sender, _ := startInlineSender(t, SenderLimits{QueueSize: 1 << 20, BatchSize: 1 << 20, MinInterval: time.Millisecond}, func(batch []int) error {
+		limits := SenderLimits{QueueSize: 1 << 20, BatchSize: 1 << 20, MinInterval: time.Millisecond}
+		sender, _ := startInlineSender(t, limits, func(batch []int) error {
 			flushCount.Add(1)
 			itemCount.Add(int64(len(batch)))
 			return nil
@@ -131,7 +132,8 @@ func TestReleaseNeverWaitsForAPeerThatStopsReading(t *testing.T) {
 			return answerPings(stream)
 		}})
 	}, Dedicated{})
-	sender, padding := NewSender(SenderLimits{QueueSize: 1 << 30, BatchSize: maxInlineSize}, func(int) int { return paddingSize }), make([]byte, paddingSize)
+	sender := NewSender(SenderLimits{QueueSize: 1 << 30, BatchSize: maxInlineSize}, func(int) int { return paddingSize })
+	padding := make([]byte, paddingSize)
 	go sender.Run(t.Context(), func(batch []int) error { //nolint:errcheck // Recv reports a failure.
 		return stream.Send(&meshpb.Batch{PingTime: int64(batch[0]), Padding: padding})
 	})

@@ -43,8 +43,8 @@ type SenderLimits struct {
 // Sender turns items from many goroutines into ordered batches for one stream.
 // An item on an idle stream is flushed at once, and items that arrive during a flush form the next batch.
 //
-// Waking the goroutine of Run costs about as much as writing a small frame. So a caller that holds no lock can
-// enclose its items in Hold and Release, and write them itself. See journal/log-path.md.
+// A caller that holds no lock can enclose its items in Hold and Release. It then writes
+// them itself, and wakes no goroutine. journal/log-path.md has the measurements.
 type Sender[T any] struct {
 	limits  SenderLimits
 	getSize func(T) int

@@ -31,7 +31,8 @@ func newTransferHandler(view *clusterView, garbage *garbageTracker, reporter *re
 	}
 }
 
-// serveStream completes handler so that it passes each request of stream to start, which returns an error or has the request answered later.
+// serveStream completes handler so that it passes each request of stream to start,
+// which returns an error or has the request answered later.
 func (transfers *transferHandler) serveStream(
 	ctx context.Context, stream grpc.ServerStream, handler chunklink.Handler,
 	start func(context.Context, *chunklink.Incoming, io.Reader) error,

@@ -9,7 +9,8 @@ import (
 // recentEntryCount is the number of slots of recentEntries, which then takes 9 MiB.
 const recentEntryCount = 1 << 17
 
-// recentEntries caches the index entries that were written last. Both peers list each new chunk within a second, and most reads are of new chunks.
+// recentEntries caches the index entries that were written last.
+// Both peers list each new chunk within a second, and most reads are of new chunks.
 //
 // A cached entry equals the committed one: an update removes it before its commit, and inserts the new one afterwards.
 // The table has its own mutex, because a hung write can hold the store's.

@@ -12,7 +12,8 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// offerCommits starts a commit through each of nodes every 200 µs for duration, and checks that each takes at most maxDelay more than its round trip.
+// offerCommits starts a commit through each of nodes every 200 µs for duration,
+// and checks that each takes at most maxDelay more than its round trip.
 func (cluster *testCluster) offerCommits(duration, maxDelay time.Duration, nodes ...volume.NodeID) {
 	roundTrips := map[volume.NodeID]time.Duration{east: testRoundTrips[0][1], west: testRoundTrips[0][1], europe: testRoundTrips[0][2]}
 	var commits sync.WaitGroup
