@@ -47,7 +47,9 @@ func TestBusyLeaderDoesNotWaitForAStalledSync(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		var load sync.WaitGroup
 		// West then commits with the acknowledgement of europe, which takes one round trip to each. East applies only what it has synced.
-		load.Go(func() { cluster.offerCommits(200*time.Millisecond, testRoundTrips[0][2]+6*minIterationInterval, west, europe) })
+		load.Go(func() {
+			cluster.offerCommits(200*time.Millisecond, testRoundTrips[0][2]+6*minIterationInterval, west, europe)
+		})
 		time.Sleep(100 * time.Millisecond)
 		cluster.syncDelays[east].Store(int64(time.Second))
 		time.Sleep(10 * time.Millisecond)
