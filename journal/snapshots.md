@@ -1,6 +1,6 @@
 # Snapshots: the cut and the retention of chunks
 
-Nothing of this is built yet. This entry is the design as `model/snapshot_cut.pml` and `model/snapshot_retention.pml` check it.
+This entry is the design as `model/snapshot_cut.pml` and `model/snapshot_retention.pml` check it. `snapshot-implementation.md` has what building it added.
 A name in capitals is a rule of a model: `go test ./model` removes it with `BREAK_<NAME>`, and requires a failed assertion.
 
 ## Problem
