@@ -37,10 +37,26 @@ them at the seal would save that commit. It would also need a queue of unbounded
 - `kivo verify` cannot take a snapshot while its filler files exist, since the fault that fills the volume then never ends.
 - Seven mistakes were planted in the code: no patch at a rollback, the current epoch at a confirmation, epoch 0 at an erasure, no history of attributes,
   no report of committed records, a scan that ends one epoch early, and a death that decreases. The tests missed the last, which now has its own.
+- The simulation passed 48 seeds without the freeze, and 84 without the seal's list of transactions. The hub leads every log, so a cut's commands
+  reach all shards at nearly one time. `TestSkewedCutHoldsAPrefixOfAChainOfChanges` delays each command, and finds both mistakes within 10 cuts.
 
 ## Measurements
 
-BENCH
+`scripts/snapshot-cost.py --snapshots N -- --clients 4 --churn 0 --duration 25` offers 790 requests/s of the publisher's workload through 12 mounts.
+The runs alternated, on 16 cores that other work also used. The round trips were 30, 70 and 80 ms. No call failed.
+
+| | No snapshot, 3 runs | 48 snapshots, 3 runs |
+|---|---|---|
+| `kivo snapshot create`, median and slowest | | 279 to 287 ms; 320 ms |
+| Slowest `symlink` meanwhile, east / west / europe (median 33 / 33 / 73 ms) | 51 / 44 / 80 ms | 115 / 104 / 173 ms |
+| Save p99 afterwards, east | 71, 70, 76 ms | 70, 73, 91 ms |
+| Save p99 afterwards, europe | 161, 155, 156 ms | 161, 154, 172 ms |
+| Nodes' CPU time per request | 2,093, 1,905, 1,729 µs | 1,954, 1,967, 2,072 µs |
+| Mounts' CPU time per request, which snapshots cannot affect | 746, 672, 623 µs | 702, 713, 778 µs |
+| Nodes' allocations per request | 460 to 461, 47.4 KB | 460, 48.2 to 49.2 KB |
+
+A snapshot adds at most 100 ms to a change. The times vary by more than the 5% of the goal, and the nodes' CPU time follows that of
+the mounts. So these runs show no cost, and cannot exclude one of 5%. The workload mostly writes new files, which copy only their directory's row.
 
 On a busy machine with 32 cores, three nodes and a million files of 16 bytes, one run each:
 
