@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -136,4 +137,24 @@ func TestClientThatDiesDuringItsDeliveryDelaysNoConsumer(t *testing.T) {
 // listSpoolJobs returns the jobs that have been delivered.
 func (c *testClient) listSpoolJobs() []string {
 	return append(c.listNames("spool/new"), c.listNames("spool/cur")...)
+}
+
+func TestScanFromBeforeADirectoryBecameAQueueLeasesNoJob(t *testing.T) {
+	const jobCount, removedCount, lookupCount = 100, 40, 4
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		host := cluster.NewClient("east")
+		victim := &testClient{Client: testclient.ConnectForFaults(t, testclient.GetOptions(cluster, host)), t: t, host: host}
+		worker := connectClient(t, cluster, "east")
+		jobs := slices.Sorted(maps.Keys(victim.listInodes(worker.makeSpool(jobCount), true, func() {})))
+		for _, job := range jobs[:removedCount] {
+			require.NoError(t, worker.Remove(t.Context(), "spool/"+job))
+		}
+		for _, job := range jobs[removedCount:][:lookupCount] {
+			victim.stat("spool/" + job)
+		}
+		host.Disconnect()
+		for _, job := range jobs[removedCount:] {
+			require.Equal(t, 1, countTrips(westRoundTrip, func() { require.NoError(t, worker.Remove(t.Context(), "spool/"+job)) }), job)
+		}
+	})
 }

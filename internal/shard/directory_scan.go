@@ -45,6 +45,10 @@ func (attempt *readAttempt) readAhead(key volume.Key) {
 	if scan.directory != key.Inode || key.Name <= scan.lastName || attempt.acquire != nil || attempt.isParked {
 		return
 	}
+	if attempt.replica.leasePolicy.IsQueue(key.Inode) {
+		*scan = directoryScan{} // The lookups are claims, and a lease on the next jobs would delay their consumers.
+		return
+	}
 	count := scan.entryCount
 	scan.lastName, scan.entryCount = key.Name, min(max(count, 1)*readAheadFactor, maxScanEntryCount)
 	if !attempt.isHeld(volume.ListingKey(key.Inode)) {
