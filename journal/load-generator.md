@@ -41,4 +41,7 @@ to their destination. It is off by default, because tests cut single hosts off.
 | Load generator, with the kernel's part of its calls | 584 | 360 |
 | Proxy | 577 | 344 |
 
+Rarer collections then took the load generator from 238 to 181 µs, with 18 mounts. At a third of the peak on an idle machine, the load generator needs
+4.5 cores (205 µs per request) and the proxy 0.7 (30 µs); 900 mounts start and run.
+
 One connection now carries 1.0 GB/s instead of 1.4, since one thread both reads and writes it.

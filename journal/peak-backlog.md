@@ -35,6 +35,8 @@ No run had an error or a wrong answer.
 
 ## Order of work that follows
 
+[One spool for 900 mounts](spool.md) has what came of items 2 and 3.
+
 1. The CPU time of mounts and load. They send 1.5 `LOOKUP`s per offered request.
 2. A lost claim should not hold the rename lock for a round trip.
 3. Each consumer lists once per job, so the mounts' work grows with the backlog.
