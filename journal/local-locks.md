@@ -77,10 +77,15 @@ Shopping carts and sessions of all regions often share one directory, while each
 The scope is the file's own inode, so contention, yields, enrollments and freezes are those of directories, and clients did not change. A region other than the owner used to
 give up the write right when it returned a lock. It keeps that of a delegated file, or the next local lock would take a trip for the right.
 
-| Open, `flock`, read, write and close, p50 in ms (east / west / europe), one run on a shared host | |
+The worst p50 of three runs that alternated with `66584f3`, on a shared 32-core host at a load average of 14 to 71, in ms (east / west / europe):
+
+| Open, `flock`, read, write and close | |
 |---|---|
-| Before | 76 / 78 / 176 |
-| After | 39 / 41 / 80 |
+| Before | 67 / 68 / 167 |
+| After, from 8 to 14 s after the files were created | 35 / 36 / 95 |
+| After, from 24 to 28 s (one run) | 34 / 35 / 75 |
+
+West retains the directory while the files are created, and europe's commits take 90 ms until their cost has used up that balance.
 
 **Cost.** The first lock of another region on a delegated file waits for the yield: up to three more trips, at most once a minute per file. When a region is cut off, the files that
 it locked within the last minute are frozen for up to 10 s, where a logged lock blocked only those of the last second. Each delegation ends with one more entry.

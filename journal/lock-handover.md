@@ -63,10 +63,11 @@ Three regions take one lock in turn, through descriptors that stay open for read
 
 | Handovers per second | Floor through the log; direct | Before | After |
 |---|---|---|---|
-| Without a write | 23; 33 | 14.0 | 20.2 |
-| With a write of 20 bytes | 7.9; 8.8 | 6.0 | 7.0 |
+| Without a write | 23; 33 | 14.4–15.0 | 21.4–21.6 |
+| With a write of 20 bytes | 7.9; 8.8 | 6.0–6.2 | 7.2 |
 
-Each figure is one run of 6 s on a dev cluster, at a load average of about 20. The time of each transfer showed the cause: those from west to europe and from
+These are three alternating runs of `scripts/lock_handover.py` on a shared host. This change alone gave 20.2 and 7.0 in one run.
+The time of each transfer showed the cause: those from west to europe and from
 europe to east took 77 and 113 ms, against 50 and 65. A holder kept its write lease for as long as the file was open. So its region could not offer the write right with
 the return of the lock, and confirmed the transfer only after it had applied that entry and recalled the lease. The holder now returns the lease with a contended lock.
 

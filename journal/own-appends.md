@@ -68,10 +68,13 @@ Only `read` predicts now. Attributes and page fills still commit first, so the m
 A reader of a log uses direct I/O from Linux 6.6 on. On older kernels an append and its read still take a commit.
 After a wrong prediction only the descriptors that have read the moved bytes fail, where the first design failed all.
 
-| An append and its read, p50 in ms (east / west / europe), one run of 5 s on a shared host | |
+The worst p50 of three runs that alternated with `66584f3`, on a shared 32-core host at a load average of 14 to 71, in ms (east / west / europe):
+
+| An append and its read | |
 |---|---|
-| Before | 38 / 39 / 79 |
-| After | 0.74 / 0.76 / 0.77 |
+| Before | 34 / 35 / 75 |
+| This change alone (one run) | 0.74 / 0.76 / 0.77 |
+| With later changes of the mount | 0.45 / 0.44 / 0.43 |
 
 **Cost.** A log that is followed stays slow for its first 2 s. A rare second appender waits for one commit and the transfer of the write right.
 A late append gets three submissions. It is lost, with an error, if the follower dies or stalls before it has removed its fence.
