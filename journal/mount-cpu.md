@@ -38,3 +38,61 @@ Median page time against a local disk, alternating, with `opcache` on:
 | **Poll above 2,000 requests/s on a host with idle processors, and sleep every 500 µs** | 1.40, beside 1.54 | 14 ms | Chosen. A loop of open, read and close went from 140 to 47 µs. |
 
 The goal of 1.2 is missed.
+
+## The publisher mix, with cold caches
+
+At the peak a mount serves 65 requests/s. Each takes 5.0 FUSE requests and 1.15 requests to a node, and the daemon sleeps between all of them.
+
+**Floor.** 30 daemons that answer only `GETATTR`, each with 65 bursts of five requests per second, on four cores of the shared host. One run each:
+
+| Daemon | µs per FUSE request | Switches |
+|---|---|---|
+| C, blocking read | 17 | 1.1 |
+| C, `epoll`; with a timeout | 25; 33 | 1.0 |
+| Go, the runtime's poller and raw system calls; with a timer | 39; 41 | 1.1; 1.2 |
+| The same with one ordinary system call per request | 46 | 2.0 |
+| Go, raw blocking read | 57 | 2.0 |
+
+So five requests cost a Go daemon about 200 µs, and the socket calls and wake-ups for the nodes about 150 more (from the profile). Above that the profile is flat:
+no function of the daemon has over 2.2%, and one indirect call per FUSE request costs 1 µs. Misses of the caches and the TLB explain that (inferred; the virtual machine has no counters).
+
+**Method.** Builds ran side by side in one `publisher` run, on 18 mounts that shared four cores. The host's load moves all times by a factor of two, so only
+ratios within a run count. Two equal builds differed by 2%. `perf record -p` showed 21% in `finish_task_switch`, where `-C` showed 6%.
+
+| Change, after the ones above it | CPU time of daemon and supervisor | Counts per request |
+|---|---|---|
+| Raw calls for `/proc`, the expiry timer and the CPU clock; cached `/proc` descriptors; `capget` for root; one reader with a standby | −14%, −15% | Switches 16.9 → 12.5; allocations 148 → 128 |
+| No timeout for the `GETATTR` that follows a `CREATE` | −8% | Attribute notifications 0.19 → 0.04; size notifications 0.08 → 0.01 |
+| Five opcodes decoded without go-fuse | 2% of the profile | Allocated 18.0 → 14.4 KB, with other changes of that hour |
+| Stacks of transfers grown once | −2%, within the noise; 3.3% → 1.5% of the profile | |
+
+**All changes together**, on 32 cores of an AMD EPYC virtual machine that ran nothing else: `725c6d3` without and with them, alternating. The times include the supervisor.
+The mix ran under a profiler at 299 Hz, and the host took 0.5 to 4.5 cores. No run had an error or a wrong answer.
+
+| `scripts/peak.py` | Before, µs | After, µs | Goal |
+|---|---|---|---|
+| `--clients 56 --warmup 8 --duration 20`, per request | 1,040; 939; 983 | 737; 718; 711 | 500 |
+| `--workload save --clients 10 --rate 100 --churn 0 --warmup 4 --duration 10`, per save | 2,451; 2,283; 2,440 | 1,457; 1,534; 1,490 | 400 |
+
+**Both goals are missed.** At this cost a third of the peak needs 16 cores for its mounts (extrapolated; a saturated host has fewer cold wake-ups, and the earlier build took 620 µs there).
+Almost half of the rest is in the kernel: 13% in the writes of replies, mostly to wake their callers, and 10% in `epoll_pwait`. A save's eight FUSE requests alone cost
+the trivial Go daemon 0.3 ms, so further gains need fewer requests, to the kernel and to the nodes, and not cheaper ones.
+
+- **Ordinary system calls** reset the runtime's monitor thread to a period of 20 µs for its next 50 rounds. It made 4.7 of 11.8 switches per request even after the first change,
+  and still takes 4%. Notifications stay ordinary calls, because one can wait for the eviction of an inode.
+- **The timeout after a create** was revoked by the file's first commit, within the 100 ms in which a reply counts as in transit. The daemon then knew no size, and the next reader needed the supervisor.
+- The gains of the parts of the first row were not separated.
+
+### Not adopted
+
+| Option | Result |
+|---|---|
+| Huge pages (`MADV_COLLAPSE`) for the text; for the heap; for both | −3%; −2%; −7% and −8%. The heap grows by 4 MiB, and the resident size would include the whole binary |
+| A timeout for a busy directory's `GETATTR`, which is 0.8 of the 5.0 requests | Mode and times share one timeout, so `stat` would return old times ([stale attributes](stale-attributes.md)) |
+| A timeout in the reply to `CREATE`, to save 0.15 | The kernel stores it even after a notification, and every first commit would have to revoke it (reasoned) |
+| Timeouts of 2 s, to save part of the 0.5 lookups of directories | A blocked recall would last twice as long (reasoned) |
+
+**Wrong guesses.** Hand-offs between goroutines wake no thread on one processor, so the router keeps its sender (reasoned). The scan for directories in use took under 0.1% with 168 mounts.
+
+An idle daemon takes 2.2 ms per second, in 30 switches. They come from the router's five ticks per second, a heartbeat per second, and the session's renewal.
+Ticks are the clock of failure detection, and were left alone.
