@@ -40,7 +40,7 @@ Each shard had two goroutines, and each stream one for its responses. A pool now
 streams. One goroutine for all shards, with no pool, was rejected on paper: a disk read or a snapshot of one shard would stop the others.
 
 On four shared cores at 2,400 requests/s, no gain was measurable. The nodes' CPU time followed that of the load generator, and so the host's other
-work: it was 2.19–2.24 times that without the pool and the inline writes, and 2.15–2.18 times with them. Without the changes to the records too, it was 2.24–2.34 times.
+work: it was 2.19–2.24 times that without the pool and the inline writes, and 2.15–2.20 times with them. Without the changes to the records too, it was 2.24–2.34 times.
 
 ## Huge pages
 
@@ -50,7 +50,7 @@ directly, and its effect on the tail of a host with fragmented memory was not me
 
 ## What is left
 
-- A third of the remaining allocations decode the log entry, once per replica and once more on the leader, or copy the counters.
+- A quarter of the remaining allocations decode the log entry, once per replica and once more on the leader, or copy the counters.
 - A record that is not cached is still read from Pebble under the replica's mutex. That blocks one worker, and the other shards get another.
 - A save still makes as many writes to the cache. Fewer would change the stored format.
-- At 2,400 requests/s, system calls take 18% of the nodes' time and the scheduler 14%. They cost per message, so only fewer messages per save can cut them.
+- At 2,400 requests/s, system calls take 18% of the nodes' time and the scheduler 11%. They cost per message, so only fewer messages per save can cut them.
