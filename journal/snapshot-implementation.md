@@ -55,7 +55,9 @@ The runs alternated, on 16 cores that other work also used. The round trips were
 | Mounts' CPU time per request, which snapshots cannot affect | 746, 672, 623 µs | 702, 713, 778 µs |
 | Nodes' allocations per request | 460 to 461, 47.4 KB | 460, 48.2 to 49.2 KB |
 
-A snapshot adds at most 100 ms to a change. The times vary by more than the 5% of the goal, and the nodes' CPU time follows that of
+A second series, at twice the rate, is in docs/benchmarks.md.
+
+The times vary by more than the 5% of the goal, and the nodes' CPU time follows that of
 the mounts. So these runs show no cost, and cannot exclude one of 5%. The workload mostly writes new files, which copy only their directory's row.
 
 On a busy machine with 32 cores, three nodes and a million files of 16 bytes, one run each:
