@@ -34,7 +34,7 @@ func (table *Table) attemptCreate(ctx context.Context, create *metapb.Create, cr
 		return nil, err
 	}
 	created, isWriter := &creation{Create: create}, openFlags&syscall.O_ACCMODE != syscall.O_RDONLY
-	if asksForAcceptance && isWriter && !create.GetIsExclusive() && openFlags&syscall.O_DSYNC == 0 {
+	if isWriter && !create.GetIsExclusive() && openFlags&syscall.O_DSYNC == 0 {
 		created.accepted = make(chan struct{})
 	}
 	descriptor, err := table.Open(inode, isWriter, func(bool) error {
@@ -62,6 +62,3 @@ func (file *File) submitCreate(session *router.Session, created *creation, creat
 	file.chargeLocked(first, file.table.commitOverhead)
 	file.startSyncLocked()
 }
-
-// asksForAcceptance is off until replicas order conflicting operations behind an accepted create.
-const asksForAcceptance = false
