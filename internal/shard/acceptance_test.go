@@ -346,3 +346,54 @@ func TestAcceptedCreatesSucceedInRandomHistories(t *testing.T) {
 		})
 	}
 }
+
+func (sim *simulation) startSharing(directory uint64, region volume.Region, reason metapb.Reason) (isDone func() bool) {
+	state, _ := sim.loadState()
+	record := &metapb.OwnershipRecord{AssignedRegion: uint32(region), Reason: reason}
+	change := &metapb.SetRecord{Inode: directory, ExpectedVersion: state.Records.Get(volume.InodeID(directory)).GetVersion(), Record: record}
+	return sim.startCommand(east, &metapb.Command{Kind: &metapb.Command_SetRecord{SetRecord: change}})
+}
+
+func TestChangeOfASharedSubtreeWaitsForProposedCreates(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		owner, other := sim.connectClient(europe), sim.connectClient(west)
+		directory := owner.makeOwnedDirectory("directory")
+		for _, test := range []struct {
+			first, second *modelClient
+			reason        metapb.Reason
+		}{{owner, other, metapb.Reason_REASON_SHARED}, {other, owner, metapb.Reason_REASON_CREATED}} {
+			name := test.reason.String()
+			sim.delayProposals(test.first.region, 10*oneWayDelay)
+			earlier, _ := test.first.startPlainCreate(directory, name)
+			sim.startSharing(directory, europe, test.reason)
+			sim.advanceTime(3 * oneWayDelay)
+			later, isAccepted := test.second.startPlainCreate(directory, name)
+			require.False(t, isAccepted, name)
+			require.Zero(t, sim.awaitErrno(earlier), name)
+			require.Equal(t, syscall.EEXIST, sim.awaitErrno(later), name)
+			sim.delayProposals(test.first.region, 0)
+			sim.advanceTime(10 * oneWayDelay)
+		}
+	})
+}
+
+func TestAcceptedCreatePassesAQueuedOperation(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		creator := sim.connectClient(europe)
+		directory := creator.makeOwnedDirectory("directory")
+		file := creator.createFile(directory, "source")
+		link := &metapb.EntryStep{Directory: directory, Name: []byte("b"), Inode: file, Type: syscall.S_IFREG}
+		intent := &metapb.Transaction{Entries: []*metapb.EntryStep{link}}
+		convertToIntent(intent, uint64(creator.session), 1)
+		creator.execute(newTransaction(intent))
+		sim.delayProposals(europe, 10*oneWayDelay)
+		create := creator.startAcceptedCreate(directory, "a")
+		sim.delayProposals(europe, 0)
+		// This rename meets the intent on its target, and so is queued for its source too.
+		rename := creator.startRequest(newTransaction(&metapb.Transaction{
+			Entries: []*metapb.EntryStep{{Directory: directory, Name: []byte("a"), ExpectedInode: file}, link},
+		}))
+		require.Zero(t, sim.awaitErrno(create))
+		require.Nil(t, rename.response)
+	})
+}
