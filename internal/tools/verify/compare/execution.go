@@ -91,6 +91,9 @@ func (e *execution) findInodes(s step) (target, newTarget inode) {
 // prepareStep saves the changes of other mounts without which the effect of s is unspecified.
 func (e *execution) prepareStep(s step) *mismatch {
 	target, newTarget := e.findInodes(s)
+	if found := e.saveForeignCreates(s, target); found != nil {
+		return found
+	}
 	for {
 		blocker, isFound := e.unsaved.findBlocker(s, []inode{target, newTarget})
 		if !isFound {
@@ -147,14 +150,15 @@ func (e *execution) compareStep(s step) *mismatch {
 		e.mu.Unlock()
 	}
 	if expected.err == nil {
-		e.recordSuccess(s, target)
-	} else if s.kind == callFlock && errors.Is(expected.err, unix.EAGAIN) {
+		return e.recordSuccess(s, target)
+	}
+	if s.kind == callFlock && errors.Is(expected.err, unix.EAGAIN) {
 		e.unsaved.recordUnlock(change{step: s, inode: target}) // Linux releases the old lock before it converts it.
 	}
 	return nil
 }
 
-func (e *execution) recordSuccess(s step, target inode) {
+func (e *execution) recordSuccess(s step, target inode) *mismatch {
 	isCreate := s.kind == callOpen && target == 0
 	if s.kind == callOpen {
 		e.mounts[s.descriptor] = s.mount
@@ -164,6 +168,11 @@ func (e *execution) recordSuccess(s step, target inode) {
 		delete(e.unsaved.lastUnlocks, target)
 	}
 	e.unsaved.recordStep(s, target, isCreate)
+	if isCreate {
+		return e.recordCreate(s, target)
+	}
+	e.mounted.recordSavedCreates(s, target)
+	return nil
 }
 
 func describeDifference(expected, actual result) string {

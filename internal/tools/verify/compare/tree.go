@@ -43,6 +43,8 @@ type tree struct {
 	// roots are O_PATH descriptors, so that other users need no access to the directories above.
 	roots []*os.File
 	files map[int]*os.File
+	// creates is empty for the local directory.
+	creates []bufferedCreate
 }
 
 // createTree creates paths[homeMount]. All paths must name that directory.
@@ -67,6 +69,7 @@ func (t *tree) close() {
 	for _, file := range t.files {
 		_ = file.Close()
 	}
+	t.removeCreates(func(bufferedCreate) bool { return true })
 	for _, root := range t.roots {
 		_ = root.Close()
 	}
