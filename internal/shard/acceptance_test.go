@@ -159,14 +159,15 @@ func TestConflictingOperationFollowsAnAcceptedCreate(t *testing.T) {
 			return newAttributeChange(d, &metapb.AttributeChange{ModifyTime: &metapb.Timestamp{Seconds: 1}})
 		}, 0},
 	} {
-		for region := range volume.AllRegions.All() {
-			t.Run(fmt.Sprint(test.name, " in region ", region), func(t *testing.T) {
+		// East leads, and so confirms a transfer when it appends the request.
+		for _, regions := range [][2]volume.Region{{europe, east}, {europe, west}, {europe, europe}, {east, west}} {
+			t.Run(fmt.Sprint(test.name, " in regions ", regions), func(t *testing.T) {
 				runSimulation(t, func(t *testing.T, sim *simulation) {
-					creator, other := sim.connectClient(europe), sim.connectClient(region)
+					creator, other := sim.connectClient(regions[0]), sim.connectClient(regions[1])
 					directory := creator.makeOwnedDirectory("directory")
-					sim.delayProposals(europe, 20*oneWayDelay)
+					sim.delayProposals(creator.region, 20*oneWayDelay)
 					create := creator.startAcceptedCreate(directory, "a")
-					sim.delayProposals(europe, 0)
+					sim.delayProposals(creator.region, 0)
 					conflict := other.startRequest(test.newRequest(other, directory))
 					require.Equal(t, test.expected, sim.awaitErrno(conflict))
 					require.Zero(t, sim.awaitErrno(create))
