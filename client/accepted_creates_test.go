@@ -38,7 +38,7 @@ func (c *testClient) createBuffered(directory client.Inode, name string) *client
 }
 
 // runWithOwnedDirectory gives test a client in europe, which owns the path "directory".
-func runWithOwnedDirectory(t *testing.T, test func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode)) {
+func runWithOwnedDirectory(t *testing.T, test func(*testing.T, *testcluster.Cluster, *testClient, client.Inode)) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		europe := connectClient(t, cluster, "europe")
 		// A region owns its subtrees only after its failback.
@@ -61,7 +61,9 @@ func TestSaveInAnOwnedDirectoryTakesOneRoundTrip(t *testing.T) {
 func TestCreateIsDurableOnReturnUnlessCloseWillSaveIt(t *testing.T) {
 	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
 		east := connectClient(t, cluster, "east")
-		for name, flags := range map[string]int{"exclusive": os.O_WRONLY | os.O_EXCL, "synchronous": os.O_WRONLY | os.O_SYNC, "reader": os.O_RDONLY} {
+		for name, flags := range map[string]int{
+			"exclusive": os.O_WRONLY | os.O_EXCL, "synchronous": os.O_WRONLY | os.O_SYNC, "reader": os.O_RDONLY,
+		} {
 			handle := europe.createInode(directory, name, flags)
 			require.False(t, handle.IsCreateBuffered(), name)
 			require.Equal(t, handle.Inode(), east.stat("directory/"+name).Inode)

@@ -23,7 +23,7 @@ A dev cluster on a shared 32-core machine; one thread per region saves 16 KiB in
 | Save, p99 | 80 / 80 / 188 | 37 / 39 / 78 |
 | Reads beside ten creating threads in europe, p50; creates per second | 760; 13 | 2.9; 129 |
 
-In the replicas' benchmark of a save that is not accepted, claims take under 0.5% of the profile, and the first lease 0.7%. The model holds in 5.5 million states, and each of its 19 planted mistakes is caught.
+In the replicas' benchmark of a save that is not accepted, claims take under 0.5% of the profile, and the first lease 0.7%. The model holds in 5.5 million states, and each of its 18 planted mistakes is caught.
 60 seeds of the simulation accepted 406 creates.
 
 ## What failed on the way
@@ -45,7 +45,7 @@ In the replicas' benchmark of a save that is not accepted, claims take under 0.5
 ## Deleted
 
 Leases on names, their offers in lookups, their hand-over to the new file, and reserved names. The replica grants the new inode's lease directly.
-A mount of version 3 still asks by name. It gets a lease that its create binds to the inode; a lease without a holder would have cost it a third round trip.
+A mount of version 3 still asks by name. It gets a lease that its create binds to the inode; a transient lease would have cost it a third round trip.
 
 ## Costs
 

@@ -72,7 +72,8 @@ func (replica *Replica) isTransferApplied(requirement lease.Requirement) bool {
 // reclaimNameRight makes the right of an owned directory exclusive again, unless another region has used it within reclaimDelay.
 func (replica *Replica) reclaimNameRight(chain shardstate.Chain, now time.Time) {
 	directory := chain[0]
-	if replica.state.IsShared(chain) || replica.state.GetOwner(chain) != replica.Region || now.Before(replica.rights.reclaimTimes[directory]) {
+	if replica.state.IsShared(chain) || replica.state.GetOwner(chain) != replica.Region ||
+		now.Before(replica.rights.reclaimTimes[directory]) {
 		return
 	}
 	replica.rights.reclaimTimes[directory] = now.Add(reclaimDelay)

@@ -81,7 +81,8 @@ func TestAcceptanceHasTheAttributesOfTheCommittedFile(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
 		creator := sim.connectClient(europe)
 		directory := creator.makeOwnedDirectory("directory")
-		creator.execute(newAttributeChange(directory, &metapb.AttributeChange{Mode: new(uint32(syscall.S_ISGID | 0o777)), Gid: new(uint32(7))}))
+		setGroupID := &metapb.AttributeChange{Mode: new(uint32(syscall.S_ISGID | 0o777)), Gid: new(uint32(7))}
+		creator.execute(newAttributeChange(directory, setGroupID))
 		create := creator.startAcceptedCreate(directory, "a")
 		require.Nil(t, create.response)
 		require.NotZero(t, create.firstLease.GetWriteLease().GetId())
@@ -238,7 +239,8 @@ func TestOwnerReclaimsAnIdleRight(t *testing.T) {
 		for round := range 3 {
 			other.createFile(directory, fmt.Sprint("other-", round))
 			sim.advanceTime(reclaimDelay * 2 / 3)
-			require.False(t, isAccepted() || isAccepted(), "round %d", round)
+			require.False(t, isAccepted(), "round %d", round)
+			require.False(t, isAccepted(), "round %d: the previous create has started a reclaim", round)
 		}
 		sim.advanceTime(reclaimDelay / 3)
 		require.False(t, isAccepted(), "this create starts the reclaim")
@@ -308,7 +310,9 @@ func TestAcceptedCreatesSucceedInRandomHistories(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runSimulation(t, func(t *testing.T, sim *simulation) {
 				random, acceptedCount := rand.New(rand.NewPCG(seed, 0)), 0
-				clients := []*modelClient{sim.connectClient(east), sim.connectClient(west), sim.connectClient(europe), sim.connectClient(europe)}
+				clients := []*modelClient{
+					sim.connectClient(east), sim.connectClient(west), sim.connectClient(europe), sim.connectClient(europe),
+				}
 				for round := range roundCount {
 					owner := pickRandom(random, clients)
 					directory := owner.makeOwnedDirectory(fmt.Sprint(round))

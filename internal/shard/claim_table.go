@@ -40,7 +40,7 @@ type directoryClaims struct {
 	acceptedCount int
 }
 
-// claimTable orders the operations of one replica around its accepted creates, and around the transfers of its rights. It is not replicated.
+// claimTable orders the operations of one replica around its accepted creates, and the transfers of its rights. It is not replicated.
 type claimTable struct {
 	byKey       map[volume.Key][]*nameClaim
 	byDirectory map[volume.InodeID]directoryClaims

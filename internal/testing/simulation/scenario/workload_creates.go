@@ -95,7 +95,8 @@ func (saves *saveWorkload) saveFile(ctx context.Context, caller *actor, director
 		return err
 	}
 	flags := os.O_WRONLY | pickRandom(virtual.GetRandom(), 0, 0, 0, os.O_EXCL)
-	handle, _, err := caller.Inodes().Create(ctx, directory.Inode, fmt.Sprint(current.name), flags, client.NewInode{Mode: 0o644, UID: current.value})
+	initial := client.NewInode{Mode: 0o644, UID: current.value}
+	handle, _, err := caller.Inodes().Create(ctx, directory.Inode, fmt.Sprint(current.name), flags, initial)
 	if err != nil {
 		return err
 	}
