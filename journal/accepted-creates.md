@@ -15,13 +15,16 @@ a plain create is not durable at `open`, and another region can miss it until `c
 
 ## Results
 
-A dev cluster on a shared 32-core machine; one thread per region saves 16 KiB in a closed loop for 10 s. Times are in ms, east / west / europe, from one run each.
+Dev clusters on a 32-core machine. One thread per region saves 16 KiB in a closed loop for 10 s, while a second cluster runs the last case.
+Each cell is the worst of three alternating runs of two builds that differ only in asking for the acceptance. Times are in ms, east / west / europe.
 
-| Case | Version 3 | Accepted creates |
-|---|---|---|
-| Save, p50, at a load average of 15 | 69 / 69 / 149 | 34 / 34 / 75 |
-| Save, p99 | 80 / 80 / 188 | 37 / 39 / 78 |
-| Reads beside ten creating threads in europe, p50; creates per second | 760; 13 | 2.9; 129 |
+| Case | Without | With | Goal |
+|---|---|---|---|
+| Save, p50 | 67.4 / 67.5 / 147.7 | 35.6 / 35.5 / 75.5 | 35 / 35 / 80 |
+| Save, p99 | 71.2 / 73.6 / 157.4 | 38.9 / 38.0 / 78.7 | 39 / 39 / 91 |
+| Reads beside ten creating threads in europe, p50; creates per second | 689; 14 | 3.1; 128 | 20; 110 |
+
+The median misses its goal by up to 0.6 ms in east and west; the best run had 34.9. One earlier run on another machine had 34.0 / 34.0 / 74.6, against 69 / 69 / 149 for version 3.
 
 In the replicas' benchmark of a save that is not accepted, claims take under 0.5% of the profile, and the first lease 0.7%. The model holds in 5.5 million states, and each of its 18 planted mistakes is caught.
 60 seeds of the simulation accepted 406 creates.
