@@ -115,3 +115,22 @@ func TestLateAppendDisturbsNoFollower(t *testing.T) {
 		healthy.requireContent("log", []byte(expected))
 	})
 }
+
+func TestLateAppendSurvivesAStalledFollower(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		silent, follower := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+		follower.save("log", nil)
+		late := silent.followLog("log")
+		writeAll(t, late.writer, []byte("late\n"))
+		cluster.Partition(silent.host.Name)
+		log := follower.followLog("log")
+		log.followRecords()
+		log.followRecords()
+		require.NoError(t, log.writer.Sync())
+		cluster.Heal("all")
+		cluster.Partition(follower.host.Name)
+		require.NoError(t, late.writer.Close())
+		silent.requireContent("log", []byte(log.content+"late\n"))
+		cluster.Heal("all")
+	})
+}

@@ -78,3 +78,14 @@ The worst p50 of three runs that alternated with `66584f3`, on a shared 32-core 
 
 **Cost.** A log that is followed stays slow for its first 2 s. A rare second appender waits for one commit and the transfer of the write right.
 A late append gets three submissions. It is lost, with an error, if the follower dies or stalls before it has removed its fence.
+
+### Withdrawn
+
+Version 3 keeps such an append, so the gain cost data. The design is in `own-appends-fence.patch`, which applies to the commit that adds that file.
+An append and its read take a commit again. `TestLateAppendSurvivesAStalledFollower` guards the late append.
+
+| Repair (by reasoning) | Why not |
+|---|---|
+| Let late appends pass the fence | It brings back [the failed reads of a healthy follower](bug-late-append.md). A predicted read also asks no shard, so a new open would miss a late append whose `close` has returned. |
+| Repeat the refused append until the follower's session ends | A mount of version 3 repeats nothing. |
+| Block the late append in the shard, and let its replica recall the lease | Not built. It is the remaining candidate: the follower's commits must pass the blocked one, and the end of its session must wake it. |

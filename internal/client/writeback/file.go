@@ -50,7 +50,6 @@ type File struct {
 	awaitsFirstSave bool
 	// hasAddedBytes is set by the first change that may add bytes to an empty file.
 	hasAddedBytes bool
-	appends       appendTracker
 }
 
 // change describes one call that modifies a File.

@@ -130,7 +130,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	case err != nil:
 		file.queue.Answer(answered, err)
 	default:
-		answered.appliedIndex, answered.placement.appliedOffset = result.GetIndex(), result.GetNamespace().GetAppendOffset()
+		answered.appliedIndex = result.GetIndex()
 		file.queue.Answer(answered, nil)
 	}
 	file.advanceLocked()
