@@ -34,6 +34,9 @@ func Restore(ctx context.Context, snapshotName, source, destination string, opti
 				VolumePrefix+"/"+strings.TrimLeft(strings.TrimPrefix(destination, VolumePrefix), "/"))
 		}
 		parentPath := path.Dir(sourcePath)
+		if err := t.rejectSymlinkParents(ctx, parentPath); err != nil {
+			return err
+		}
 		if t.IsDryRun {
 			if _, err := t.openPath(ctx, VolumePrefix+parentPath, true); errors.Is(err, syscall.ENOENT) {
 				planned := &target{directory: plannedDirectory{path: displayPath(VolumePrefix + parentPath)}}
@@ -67,6 +70,28 @@ func (t *transfer) resolveSnapshotPath(ctx context.Context, snapshot *client.Sna
 		path: displayPath(snapshot.Name + ":" + parentPath), snapshot: snapshot, load: &t.load, inode: parent.Inode,
 	}
 	return operand{path: opened.getPath(name), parent: opened, name: name, entry: opened.newEntry(name, inode)}, resolvedPath, nil
+}
+
+// rejectSymlinkParents fails if a component of directoryPath, which has no symbolic link in the snapshot, is one in the live volume.
+// Following it would replace and delete files in a tree that the user did not name.
+func (t *transfer) rejectSymlinkParents(ctx context.Context, directoryPath string) error {
+	parentPath := "/"
+	for name := range strings.FieldsFuncSeq(directoryPath, func(character rune) bool { return character == '/' }) {
+		parent, err := t.openPath(ctx, VolumePrefix+parentPath, true)
+		if err != nil {
+			return err
+		}
+		child, err := describeEntry(ctx, parent, name)
+		if err != nil || child == nil {
+			return err
+		}
+		parentPath = path.Join(parentPath, name)
+		if child.getType() == syscall.S_IFLNK {
+			return fmt.Errorf("%q is a symbolic link, and was a directory in the snapshot: remove it, or name the destination with --to",
+				VolumePrefix+parentPath)
+		}
+	}
+	return nil
 }
 
 // restoreParents creates the directory at directoryPath and its ancestors with their attributes in snapshot, as far as they are missing.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -106,5 +107,25 @@ func TestRestoreWithABadOperandChangesNothing(t *testing.T) {
 			require.ErrorContains(t, err, test.expected, "%q to %q", test.source, test.target)
 		}
 		require.Equal(t, before, f.summarizeVolume("/"))
+	})
+}
+
+func TestRestoreRejectsAParentThatHasBecomeASymlink(t *testing.T) {
+	runRestoreFixture(t, func(t *testing.T, f *fixture, original map[string]inodeSummary) {
+		ctx, movedPath := t.Context(), strings.Replace(destination, "imported", "moved", 1)
+		require.NoError(t, errors.Join(f.writer.Rename(ctx, "imported", "moved"), f.writer.Symlink(ctx, "moved", "imported"),
+			f.writer.WriteFile(ctx, movedPath+"/wide/extra", nil, 0o644), f.writer.Remove(ctx, movedPath+"/large")))
+		before := f.summarizeVolume("/")
+		for _, source := range []string{destination, destination + "/wide", destination + "/large"} {
+			for _, options := range []transfer.Options{{DeletesExtras: true}, {KeepsExisting: true}, {IsDryRun: true}} {
+				_, err := f.restore(source, "", options)
+				require.ErrorContains(t, err, `"kivo:/imported" is a symbolic link`, "%q with %+v", source, options)
+			}
+		}
+		require.Equal(t, before, f.summarizeVolume("/"))
+
+		_, err := f.restore(destination, destination, transfer.Options{DeletesExtras: true})
+		require.NoError(t, err, "an explicit destination follows links")
+		require.Equal(t, original, f.summarizeVolume(movedPath))
 	})
 }
