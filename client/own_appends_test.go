@@ -27,8 +27,8 @@ type followedLog struct {
 	content string
 }
 
-func (c *testClient) followLog(name string) *followedLog {
-	return &followedLog{testClient: c, writer: c.open(name, os.O_WRONLY|os.O_APPEND), reader: c.open(name, os.O_RDONLY)}
+func (c *testClient) followLog() *followedLog {
+	return &followedLog{testClient: c, writer: c.open("log", os.O_WRONLY|os.O_APPEND), reader: c.open("log", os.O_RDONLY)}
 }
 
 // appendAndRead fails unless the reader then has the record, and only whole records.
@@ -79,7 +79,7 @@ func TestFollowingAppendersRecallNothing(t *testing.T) {
 				recallCount, deadline := countWriteRecalls(t, cluster), time.Now().Add(30*time.Second)
 				var appenders sync.WaitGroup
 				for index, interval := range intervals {
-					log := connectClient(t, cluster, regionNames[index%len(regionNames)]).followLog("log")
+					log := connectClient(t, cluster, regionNames[index%len(regionNames)]).followLog()
 					appenders.Go(func() {
 						for time.Now().Before(deadline) && assert.NoError(t, log.appendAndRead(fmt.Sprintln(index, len(log.content)))) {
 							time.Sleep(interval)
@@ -97,11 +97,11 @@ func TestLateAppendDisturbsNoFollower(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		silent, healthy := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
 		healthy.save("log", nil)
-		late := silent.followLog("log")
+		late := silent.followLog()
 		require.NoError(t, late.appendAndRead("saved\n"))
 		writeAll(t, late.writer, []byte("late\n"))
 		cluster.Partition(silent.host.Name)
-		log := healthy.followLog("log")
+		log := healthy.followLog()
 		log.followRecords()
 		log.followRecords()
 		expected := log.content + "late\nhealthy\nlast\n"
@@ -120,10 +120,10 @@ func TestLateAppendSurvivesAStalledFollower(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		silent, follower := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
 		follower.save("log", nil)
-		late := silent.followLog("log")
+		late := silent.followLog()
 		writeAll(t, late.writer, []byte("late\n"))
 		cluster.Partition(silent.host.Name)
-		log := follower.followLog("log")
+		log := follower.followLog()
 		log.followRecords()
 		log.followRecords()
 		require.NoError(t, log.writer.Sync())
