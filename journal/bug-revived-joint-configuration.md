@@ -14,3 +14,6 @@
 - **Fix.** A replica that is no voter adds a committed index and its term to such a rejection. A candidate that has that entry commits it, and so leaves the joint configuration.
 - **Rejected** (reasoned): letting the removed voter campaign. etcd raft refuses that, and it would have to lead a group that it is not in.
 - **Test.** `configuration_test.go` in `internal/storage/raftgroup`.
+- **A mistake in that fix**, found by reading and shown by a unit test. It compared the term with the durable log, and Raft commits by index in
+  a log that includes pending appends. So it could commit an entry that was replacing the reported one. It now waits until no append is pending.
+  The commit that a voter without a state reports had the same flaw, and uses the same function.

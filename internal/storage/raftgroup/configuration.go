@@ -121,14 +121,18 @@ func (replica *replica) isSwapPending() bool {
 	return len(replica.configuration.GetOutgoingVoters()) > 0 || replica.settledIndex < replica.swapIndex
 }
 
-// adoptCommitIndex takes the commit index from a removed replica's rejection of a pre-vote, if the log has that entry.
-// That replica cannot campaign. A candidate that has lost the commit of the removal in a crash would need its vote for ever.
-func (replica *replica) adoptCommitIndex(rejection *raftgrouppb.RaftMessage) {
-	status, index := replica.rawNode.BasicStatus(), rejection.Commit
-	if status.Lead != 0 || index <= status.GetCommit() || index > replica.lastIndex || replica.getTerm(index) != rejection.CommitTerm {
+// adoptCommitIndex commits index, which sender knows to be committed with term, if there is no leader and the log has that entry.
+// Each rejection of a pre-vote repeats the report.
+func (replica *replica) adoptCommitIndex(sender, index, term uint64) {
+	status := replica.rawNode.BasicStatus()
+	// getTerm reads the durable log. An append can be replacing the entry in a pending write, or in the Ready that has a new term.
+	if status.Lead != 0 || replica.pendingWriteCount > 0 || status.GetTerm() != replica.record.Term {
 		return
 	}
-	replica.stepCommitIndex(rejection.From, status.GetTerm(), index)
+	if index <= status.GetCommit() || index > replica.lastIndex || replica.getTerm(index) != term {
+		return
+	}
+	replica.stepCommitIndex(sender, status.GetTerm(), index)
 	_ = replica.rawNode.ForgetLeader() // Raft returns errors only for proposals.
 }
 

@@ -35,3 +35,20 @@ func TestReplicaWithoutALeaderAdoptsTheCommitOfAnEntryThatItHas(t *testing.T) {
 		require.Zero(t, fixture.countMessages(raftpb.MsgHeartbeatResp), name)
 	}
 }
+
+// The first rejection finds the append in Raft's Ready, and the second finds it in a pending write.
+func TestCommitIsNotAdoptedForAnEntryThatAPendingAppendReplaces(t *testing.T) {
+	fixture := newFollowerFixture(t)
+	fixture.receiveMessages(newAppend(3))
+	fixture.finishWrites()
+	replacement := newMessage(raftpb.MsgApp, europe, 3)
+	replacement.Index, replacement.LogTerm = 2, 2
+	replacement.Entries = []*raftgrouppb.RaftEntry{{Index: 3, Term: 3}}
+	rejection := newMessage(raftpb.MsgPreVoteResp, west, 4)
+	rejection.Reject, rejection.Commit, rejection.CommitTerm = true, 3, 2
+	fixture.receiveMessages(replacement, rejection)
+	fixture.receiveMessages(rejection)
+	fixture.finishWrites()
+	require.EqualValues(t, 3, fixture.replica.getTerm(3))
+	require.EqualValues(t, 1, fixture.replica.record.CommitIndex)
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A replica that has lost its state, but neither its log nor its vote, has forgotten nothing that Raft relies on. So it keeps
@@ -37,13 +36,7 @@ func (replica *replica) sendStateToVoter(voter, requiredIndex, requiredTerm uint
 		return
 	}
 	// Only committed entries are truncated. No leader can tell this replica so, and its stored commit index may be older.
-	if status.GetCommit() < requiredIndex && requiredIndex <= min(replica.lastIndex, replica.submittedIndex) && replica.getTerm(requiredIndex) == requiredTerm {
-		replica.step(&raftpb.Message{
-			Type: raftpb.MsgHeartbeat.Enum(), From: &voter, To: &replica.id,
-			Term: new(status.GetTerm()), Commit: &requiredIndex, Context: []byte(earlyCommitContext),
-		})
-		_ = replica.rawNode.ForgetLeader() // Raft returns errors only for proposals.
-	}
+	replica.adoptCommitIndex(voter, requiredIndex, requiredTerm)
 	if replica.canSendState(replica.candidateTransfers[voter], requiredIndex) {
 		replica.candidateTransfers[voter] = replica.submitTransfer(voter, status.GetTerm())
 	}

@@ -203,7 +203,8 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 	}
 	replica.step(fromWireMessage(wire))
 	if messageType == raftpb.MsgPreVoteResp && wire.CommitTerm > 0 {
-		replica.adoptCommitIndex(wire)
+		// A removed replica cannot campaign. A candidate that has lost the commit of the removal would need its vote for ever.
+		replica.adoptCommitIndex(wire.From, wire.Commit, wire.CommitTerm)
 	}
 	if messageType == raftpb.MsgPreVoteResp && wire.RequiredStateIndex > 0 {
 		replica.sendStateToVoter(wire.From, wire.RequiredStateIndex, wire.LogTerm)
