@@ -34,6 +34,7 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		return directory, nil
 	}
 	handler.confirmMovesByParent(directory)
+	handler.waitForParentMove(name)
 	if _, isClaimed := tree.ClaimPosition(directory, name); isClaimed {
 		return directory, nil
 	}
@@ -44,20 +45,23 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	}
 	// This precedes isRevalidation, whose notification can keep waiting for the lock.
 	mayMove := !call.MayBeRename() || !call.IsKnown && (isSupervisorThread(threadID) || handler.excludesRenames(name.Directory))
+	request := dentry.MoveRequest{
+		Directory: directory, Root: client.Inode(handler.cache.root.Load()), Name: name, ThreadID: threadID, MayBeRename: call.MayBeRename(),
+	}
+	if mayMove && tree.JoinMove(request) {
+		return handler.followMove(request), nil
+	}
 	if handler.isRevalidation(name) {
 		// A revalidation moves nothing. If the entry has another node, a second lookup follows.
 		tree.CountRevalidation(directory)
 		handler.confirmMove(directory, name)
 		return directory, nil
 	}
-	request := dentry.MoveRequest{
-		Directory: directory, Root: client.Inode(handler.cache.root.Load()), Name: name, ThreadID: threadID, MayBeRename: call.MayBeRename(),
-	}
 	if mayMove && handler.cache.names.canExpireEntries() && tree.BeginMove(request) {
-		if request.MayBeRename {
-			handler.cache.names.noteSpentRetry(threadID)
-		}
-		go handler.watchMove(directory, name)
+		return handler.followMove(request), nil
+	}
+	// Another thread's move may have been confirmed during the probes.
+	if _, isClaimed := tree.ClaimPosition(directory, name); isClaimed {
 		return directory, nil
 	}
 	tree.CancelMove(directory)
@@ -71,6 +75,15 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	// Callers other than a rename keep their alias, because a change invalidates working directories and mounts in it.
 	isSingleUse := call.IsKnown && call.MayBeRename()
 	return handler.aliases.AddAlias(dentry.Alias{Inode: directory, Name: name, FileType: syscall.S_IFDIR, IsSingleUse: isSingleUse})
+}
+
+// followMove returns the node for a reply that may make the kernel move a directory, and watches that move.
+func (handler *handler) followMove(request dentry.MoveRequest) client.Inode {
+	if request.MayBeRename {
+		handler.cache.names.noteSpentRetry(request.ThreadID)
+	}
+	go handler.watchMove(request.Directory, request.Name)
+	return request.Directory
 }
 
 // checkOtherNodes precedes the open of a directory through identity. The kernel keeps the flock of a directory per node and sends no
@@ -107,6 +120,15 @@ func (fileSystem *fileSystem) confirmMovesByParent(directory client.Inode) {
 		checks.Wait()
 	}()
 	wait.UntilClosed(checked, parentCheckTimeout)
+}
+
+// waitForParentMove lets watchMove confirm a move above name. Without file handles nothing else can, and no probe has a path until then.
+func (fileSystem *fileSystem) waitForParentMove(name client.Name) {
+	for deadline := time.Now().Add(directoryLockTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if !fileSystem.tree.IsInMovingDirectory(name) {
+			return
+		}
+	}
 }
 
 // watchMove confirms the move of directory once the kernel has an entry for name.

@@ -103,6 +103,26 @@ func (tree *Tree) tryBeginMove(request MoveRequest, now time.Time) (isBegun, may
 	return true, false
 }
 
+// JoinMove counts a reply that repeats another thread's unconfirmed move to request.Name, and reports false if there is none.
+// A lookup that has waited for that move revalidates its entry under the directory's lock, so it does not show a failure.
+// Only a thread's second lookup does.
+func (tree *Tree) JoinMove(request MoveRequest) bool {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
+	known, isKnown := tree.positions.Get(request.Directory)
+	if !isKnown || !known.isMoving || known.Name != request.Name {
+		return false
+	}
+	_, hasAttempt := tree.attempts[request.ThreadID]
+	move := tree.attempts[known.moverID]
+	if hasAttempt || move.directory != request.Directory || time.Since(move.startTime) > tree.timeouts.Retry {
+		return false
+	}
+	known.countReply()
+	tree.attempts[request.ThreadID] = moveAttempt{request.Directory, time.Now()}
+	return true
+}
+
 // CountRevalidation counts a reply that references directory and moves nothing.
 func (tree *Tree) CountRevalidation(directory client.Inode) {
 	tree.mu.Lock()
@@ -129,13 +149,27 @@ func (tree *Tree) ListUnconfirmedMoves(directory client.Inode) map[client.Inode]
 	return targets
 }
 
+// IsInMovingDirectory reports whether an ancestor of name has an unconfirmed move.
+func (tree *Tree) IsInMovingDirectory(name client.Name) bool {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
+	for range tree.positions.Len() {
+		known, isKnown := tree.positions.Peek(name.Directory)
+		if !isKnown || known.isMoving {
+			return isKnown
+		}
+		name = known.Name
+	}
+	return false
+}
+
 // ConfirmMove is called when the kernel has directory at name.
 func (tree *Tree) ConfirmMove(directory client.Inode, name client.Name) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if known, isKnown := tree.positions.Get(directory); isKnown && known.isMoving && known.Name == name {
 		known.isMoving, known.isUncertain = false, false
-		delete(tree.attempts, known.moverID)
+		maps.DeleteFunc(tree.attempts, func(_ uint32, attempt moveAttempt) bool { return attempt.directory == directory })
 		tree.shared.SetParentHint(uint64(directory), uint64(name.Directory))
 	}
 }
