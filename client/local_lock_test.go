@@ -127,6 +127,31 @@ func TestDirectoryThatAnotherRegionLocksInIsNotDelegated(t *testing.T) {
 	})
 }
 
+// West locks each file once, so no delegation of a single file can hide that of the directory.
+func TestForeignLockOfAnotherFileEndsTheDelegationOfADirectory(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
+		for _, name := range []string{"west/c", "west/d", "west/e"} {
+			west.save(name, nil)
+			east.countLockTrips("west/b")
+			time.Sleep(lockIdleTime)
+			require.Equal(t, 1, west.countLockTrips(name), name)
+		}
+	})
+}
+
+// A local lock takes no trip of its own, and openLocked commits the create before it locks.
+func TestLocalLockSavesABufferedCreate(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
+		file := west.createBuffered(west.stat("west").Inode, "new")
+		tripCount := countTrips(westRoundTrip, func() { require.NoError(t, file.SetLock(t.Context(), exclusiveLock, false)) })
+		require.Equal(t, 1, tripCount, "the lock must wait for the create's commit, and for nothing else")
+		cluster.Kill("west")
+		require.Equal(t, file.Inode(), east.stat("west/new").Inode)
+	})
+}
+
 func TestLocalLockOutlastsTheReplicaThatGrantedIt(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")

@@ -1,8 +1,8 @@
 """An asynchronous read into a shared mapping is lost if it starts while another mount recalls the mapped file (promise 1).
 
 Trigger: east reads blocks into a mapping with AIO for 20 s, and west keeps overwriting a byte beyond it. No fault.
-Expected: the mapping has each block whose read succeeds; EINTR and EAGAIN are allowed. With --control west writes nothing.
---io-uring reads with io_uring. --resized opens an appended source read-only.
+Expected: the mapping has each block whose read succeeds; EINTR is allowed. With --control west writes nothing.
+--io-uring reads with io_uring, and also allows EAGAIN. --resized opens an appended source read-only.
 --private reads into an anonymous buffer while it stores to the mapping, and then no read may fail.
 """
 
@@ -20,6 +20,7 @@ SIZE, DURATION = 64 << 10, 20
 
 
 def read_blocks(source: int, content: bytes, mapping: mmap.mmap) -> None:
+    allowed_errors = (InterruptedError, BlockingIOError) if "--io-uring" in sys.argv else (InterruptedError,)
     is_private = "--private" in sys.argv
     queue, buffer, deadline = create_queue(), bytearray(SIZE) if is_private else mapping, time.monotonic() + DURATION
     read_count = interrupted_count = lost_count = 0
@@ -31,7 +32,7 @@ def read_blocks(source: int, content: bytes, mapping: mmap.mmap) -> None:
         try:
             queue.run_request(queue.READ, source, buffer, offset)
             lost_count += buffer[:] != content[offset : offset + SIZE]
-        except (InterruptedError, BlockingIOError):
+        except allowed_errors:
             interrupted_count += 1
     summary = f"{read_count} reads, {lost_count} lost, {interrupted_count} with EINTR or EAGAIN"
     print(summary)
