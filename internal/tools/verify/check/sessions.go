@@ -23,6 +23,12 @@ func listLivePeriods(run *history.History) (periods []history.Session) {
 				period.End = max(period.End, o.Start)
 			}
 		}
+		for _, fault := range run.Faults {
+			// A daemon that is unmounting refuses to fill pages, while it still commits changes.
+			if fault.Kind == "stop-mount" && fault.Target == session.Mount && session.Start < fault.Injected {
+				period.End = min(period.End, fault.Start)
+			}
+		}
 		periods = append(periods, period)
 	}
 	return periods

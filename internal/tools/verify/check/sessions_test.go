@@ -38,6 +38,23 @@ func TestImpairedMountFailsNoReadWhileItsSessionLives(t *testing.T) {
 	}
 }
 
+func TestLivePeriodEndsWhenItsMountBeginsToStop(t *testing.T) {
+	toTime := func(seconds int) history.Time { return history.Time(0).Add(time.Duration(seconds) * time.Second) }
+	run := &history.History{
+		Faults: []*history.Fault{{Kind: "stop-mount", Target: "east-0", Start: toTime(49), Injected: toTime(52), End: toTime(54)}},
+		Sessions: []*history.Session{
+			{Mount: "east-0", End: toTime(52)}, {Mount: "east-0", Start: toTime(53), End: toTime(90)}, {Mount: "east-1", End: toTime(90)},
+		},
+	}
+	for _, mount := range []string{"east-0", "east-1"} {
+		for _, start := range []history.Time{toTime(50), toTime(89)} {
+			run.Operations = append(run.Operations, &operation{Mount: mount, Kind: history.Create, Outcome: history.Completed, Start: start, End: start})
+		}
+	}
+	periods := listLivePeriods(run)
+	require.Equal(t, []history.Time{toTime(49), toTime(89), toTime(89)}, []history.Time{periods[0].End, periods[1].End, periods[2].End})
+}
+
 func TestFailedWriteExcusesOnlyARecentEIOOnItsMount(t *testing.T) {
 	run := &history.History{Operations: []*operation{
 		{Mount: "east-0", Workload: history.Ordering, Key: "busy/0", Kind: history.Write, Outcome: history.Failed},
