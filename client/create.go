@@ -12,15 +12,15 @@ import (
 	"github.com/kivane/kivo/internal/posix"
 )
 
-// Create creates and opens a regular file, which is durable on return if flags has O_EXCL, O_SYNC or O_DSYNC, or is read-only.
-// Any other create may be buffered like a write. It fails with EEXIST if the name exists, whether or not flags has O_EXCL;
+// Create creates and opens a regular file, which is durable on return. Unless flags has O_EXCL, O_SYNC or O_DSYNC, or is read-only,
+// other regions may see it only after Flush. It fails with EEXIST if the name exists, whether or not flags has O_EXCL;
 // the caller then looks it up again.
 func (inodes *InodeClient) Create(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
 	handle, entry, err := inodes.createFile(ctx, directory, name, flags, initial)
 	return handle, entry, convertError(err)
 }
 
-// IsCreateBuffered reports whether the create that returned the handle was not durable then. It never waits.
+// IsCreateBuffered reports whether the create that returned the handle was not confirmed by all regions then. It never waits.
 func (handle *Handle) IsCreateBuffered() bool { return handle.descriptor.IsAccepted() }
 
 // HoldCreateLease is [InodeClient.HoldWriteLease] while the file's create is buffered. Otherwise it returns nil. It never waits.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -27,35 +28,29 @@ func runWithEachFailure(t *testing.T, test func(t *testing.T, cluster *testclust
 	})
 }
 
-// countCreateTrips saves the empty file name, and returns the round trips of its open and close.
+// countCreateTrips saves the empty file name, and returns the round trips of its create. Its close must take none.
 func (c *testClient) countCreateTrips(name string) int {
-	return countTrips(westRoundTrip, func() { require.NoError(c.t, c.open(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC).Close()) })
+	var file *client.File
+	tripCount := countTrips(westRoundTrip, func() { file = c.open(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC) })
+	require.Zero(c.t, countTrips(westRoundTrip, func() { require.NoError(c.t, file.Close()) }))
+	return tripCount
 }
 
 func TestCreateOfADeadClientKeepsItsNameAndDelaysNoOther(t *testing.T) {
-	for name, flags := range map[string]int{"exclusive": os.O_EXCL, "buffered": 0} {
-		t.Run(name, func(t *testing.T) {
-			runWithEachFailure(t, func(t *testing.T, cluster *testcluster.Cluster, failClient func(*testClient)) {
-				holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
-				// After these changes the holder has no read lease that a create would recall.
-				other.save("first", nil)
-				holder.save("west/c", nil)
-				holder.save("west/d", nil)
-				file := holder.open("west/pending", os.O_RDWR|os.O_CREATE|flags)
-				require.Equal(t, flags == 0, file.Handle().IsCreateBuffered())
-				failClient(holder)
+	runWithEachFailure(t, func(t *testing.T, cluster *testcluster.Cluster, failClient func(*testClient)) {
+		holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
+		// After these changes the holder has no read lease that a create would recall.
+		other.save("first", nil)
+		holder.save("west/c", nil)
+		holder.save("west/d", nil)
+		holder.open("west/pending", os.O_RDWR|os.O_CREATE)
+		failClient(holder)
 
-				// The lookup, the right to add names and the commit wait for the nodes, and none for the dead client.
-				require.LessOrEqual(t, other.countCreateTrips("west/another"), 4)
-				require.ErrorIs(t, other.Symlink(t.Context(), "target", "west/pending"), os.ErrExist)
-				if flags == 0 {
-					require.ErrorIs(t, holder.Close(t.Context()), syscall.EIO, "the holder never learns that its create has committed")
-				} else {
-					require.NoError(t, holder.Close(t.Context()), "the create has committed, so nothing is lost")
-				}
-			})
-		})
-	}
+		// The lookup, the right to add names and the commit wait for the nodes, and none for the dead client.
+		require.LessOrEqual(t, other.countCreateTrips("west/another"), 4)
+		require.ErrorIs(t, other.Symlink(t.Context(), "target", "west/pending"), os.ErrExist)
+		require.NoError(t, holder.Close(t.Context()), "the create has committed, so nothing is lost")
+	})
 }
 
 func TestNewFileKeepsItsNameAfterTheDirectoryHasMoved(t *testing.T) {

@@ -24,8 +24,6 @@ var exclusiveLock = client.Lock{Mode: client.LockModeExclusive}
 func (c *testClient) openLocked(name string) (file *client.File, tripCount int) {
 	c.t.Helper()
 	file = c.open(name, os.O_RDWR|os.O_CREATE)
-	// The commit of a create is not a trip of the lock.
-	require.NoError(c.t, c.Inodes().CommitFile(c.t.Context(), file.Handle().Inode()))
 	return file, countTrips(westRoundTrip, func() { require.NoError(c.t, file.Handle().SetLock(c.t.Context(), exclusiveLock, true)) })
 }
 

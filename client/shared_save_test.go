@@ -22,10 +22,10 @@ func TestSaveInARetainedDirectoryOverlapsTheConfirmationWithItsData(t *testing.T
 			clients[region].save("east/first-"+region, nil)
 		}
 		// The create's confirmation by the farthest region, or two commits, whichever is longer.
-		for region, floor := range map[string]time.Duration{"east": 70, "west": 90, "europe": 140} {
+		for region, floorMilliseconds := range map[string]int{"east": 70, "west": 90, "europe": 140} {
 			name, data, startTime := "east/from-"+region, generateData(region, 9000), time.Now()
 			clients[region].save(name, data)
-			require.InDelta(t, floor*time.Millisecond, time.Since(startTime), float64(5*time.Millisecond), region)
+			require.InDelta(t, time.Duration(floorMilliseconds)*time.Millisecond, time.Since(startTime), float64(5*time.Millisecond), region)
 			for _, reader := range clients {
 				reader.requireContent(name, data)
 			}

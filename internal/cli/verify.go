@@ -72,7 +72,7 @@ On separate machines, run "verify record" and then "verify audit" on each, and "
 	flags.DurationVar(&options.maxFaultDuration, "max-fault-duration", 36*time.Second, "longest time for which one fault is held")
 	flags.DurationVar(&options.maxExtension, "max-extension", 0, "run up to this much longer, until every kind of fault was injected and every check has evidence")
 	flags.DurationVar(&options.snapshotInterval, "snapshot-interval", 3*time.Second, "time between the snapshots of a dev cluster, or 0 for none")
-	flags.IntVar(&options.minAcceptedCreateCount, "min-accepted-creates", 0, "inconclusive unless this many creates returned before their commit")
+	flags.IntVar(&options.minAcceptedCreateCount, "min-accepted-creates", 0, "inconclusive unless this many creates returned before their confirmation")
 	flags.IntVar(&options.minReturnCount, "min-lease-returns", 0, "inconclusive unless this many retained leases were returned; see kivo dev up --lease-retention churn")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	command.AddCommand(options.newRecordCommand(), options.newAuditCommand(), options.newCheckCommand(), options.newCompareCommand(), &cobra.Command{

@@ -24,8 +24,8 @@ const (
 func (replica *Replica) tryAcceptance(current *call, name volume.Key, right *nameRight, now time.Time) bool {
 	operation, session := current.GetOperation(), current.attachment.connection.GetSession()
 	switch {
-	case !current.AllowsAcceptance || !replica.state.Version.HasAcceptedCreates() || !right.isFound,
-		current.isOrdered || operation.Predecessor != 0:
+	case !replica.AcceptsUncommittedCreates || !current.AllowsAcceptance || !replica.state.Version.HasAcceptedCreates(),
+		!right.isFound || current.isOrdered || operation.Predecessor != 0:
 		return false
 	case !right.Covers(replica.Region, lease.ModeExclusive):
 		replica.reclaimNameRight(right.chain, now)

@@ -22,7 +22,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// Options are a node's configuration and its access to the outside. All but Restart and SupportedVersion are required.
+// Options are a node's configuration and its access to the outside. Restart and those for tests are optional.
 type Options struct {
 	Config   *config.Node
 	Endpoint transport.Endpoint
@@ -35,6 +35,8 @@ type Options struct {
 	Restart func()
 	// SupportedVersion replaces LatestClusterVersion in what the node reports, so that a test can imitate an older build.
 	SupportedVersion volume.ClusterVersion
+	// AcceptsUncommittedCreates is that of shard.Environment.
+	AcceptsUncommittedCreates bool
 }
 
 // Node is a running server. Each subsystem has a start method and an embedded

@@ -14,7 +14,7 @@ import (
 )
 
 func TestDevClusterKeepsEveryPromiseUnderFaults(t *testing.T) {
-	requireVerifyPasses(t, "auto", []string{"partition-region", "kill-region", "pause-mount", "handoff"}, "--duration", "45s", "--min-accepted-creates", "20")
+	requireVerifyPasses(t, "auto", []string{"partition-region", "kill-region", "pause-mount", "handoff"}, "--duration", "45s")
 }
 
 func TestDevClusterServesNothingStaleAfterLateReplies(t *testing.T) {

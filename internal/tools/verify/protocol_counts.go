@@ -37,7 +37,7 @@ func CountProtocolEvents(ctx context.Context, metricsURLs []string, run func()) 
 	counts := &ProtocolCounts{}
 	for _, growth := range growths {
 		counts.Retentions.RetainedCount += int(growth["kivo_shard_retained_subtrees_total"])
-		counts.AcceptedCreateCount += int(growth["kivo_shard_accepted_creates_total"])
+		counts.AcceptedCreateCount += int(growth["kivo_shard_accepted_creates_total"] + growth["kivo_shard_overlapped_creates_total"])
 		counts.Retentions.ReturnedCount += int(growth["kivo_shard_returned_subtrees_total"])
 	}
 	return counts

@@ -46,14 +46,16 @@ type scenario struct {
 	supportedVersion volume.ClusterVersion
 
 	retentionMode volume.RetentionMode
-	network       *network
-	nodes         []*nodeMachine
-	clients       []*clientMachine
-	admin         *adminMachine
-	registries    []counterRegistry
-	directories   []directory
-	workloads     []*workload
-	stalls        stallSettings
+	// acceptsUncommittedCreates is that of shard.Environment. A third of the seeds set it.
+	acceptsUncommittedCreates bool
+	network                   *network
+	nodes                     []*nodeMachine
+	clients                   []*clientMachine
+	admin                     *adminMachine
+	registries                []counterRegistry
+	directories               []directory
+	workloads                 []*workload
+	stalls                    stallSettings
 	// onLockedAppend, if set, is called when a client has buffered an append under a lock.
 	onLockedAppend func(holder *host)
 	// mayFail is set by the first fault. Until then, no call may return EIO.
@@ -83,6 +85,7 @@ func main() {
 	if run.supportedVersion = volume.LatestClusterVersion; *seed%upgradePeriod == 1 {
 		run.supportedVersion = volume.BaseClusterVersion
 	}
+	run.acceptsUncommittedCreates = *seed%3 == 0
 	slog.SetDefault(run.newLogger())
 	if err := virtual.Run(*seed, runTimeout, func() { run.runPhases(*seed) }); err != nil {
 		run.reportViolation("%v", err)

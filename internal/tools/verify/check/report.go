@@ -36,7 +36,7 @@ type Report struct {
 	Findings        []Finding               `json:"checks"`
 	// Retentions is nil unless the run was on a dev cluster.
 	Retentions *RetentionCounts `json:"retained_leases,omitempty"`
-	// AcceptedCreateCount is the number of creates that the nodes answered before their commit. It is nil if Retentions is.
+	// AcceptedCreateCount is the number of creates that the nodes answered before their confirmation. It is nil if Retentions is.
 	AcceptedCreateCount *int `json:"accepted_create_count,omitempty"`
 	// InconclusiveReasons say why the run as a whole is inconclusive.
 	InconclusiveReasons []string `json:"doubts,omitempty"`
@@ -93,7 +93,7 @@ func (r *Report) SetRetentions(counts *RetentionCounts, minReturnedCount int) {
 // SetAcceptedCreateCount adds count. A run that has no violation is inconclusive if that is below minCount.
 func (r *Report) SetAcceptedCreateCount(count, minCount int) {
 	if r.AcceptedCreateCount = &count; count < minCount {
-		r.AddInconclusiveReason(fmt.Sprintf("only %d creates were accepted before their commit: expected at least %d", count, minCount))
+		r.AddInconclusiveReason(fmt.Sprintf("only %d creates were accepted before their confirmation: expected at least %d", count, minCount))
 	}
 }
 
@@ -144,7 +144,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "\nSubtree leases: %d retained, %d returned\n", r.Retentions.RetainedCount, r.Retentions.ReturnedCount)
 	}
 	if r.AcceptedCreateCount != nil {
-		fmt.Fprintf(&text, "Creates accepted before their commit: %d\n", *r.AcceptedCreateCount)
+		fmt.Fprintf(&text, "Creates accepted before their confirmation: %d\n", *r.AcceptedCreateCount)
 	}
 	fmt.Fprintf(&text, "\n%s: %d operations (%d with unknown outcome), %d faults, %v\n", r.Verdict, r.OperationCount,
 		r.UnknownCount, r.FaultCount, time.Duration(r.DurationSeconds)*time.Second)
