@@ -83,7 +83,8 @@ func (state *progressExchange) observeApplied(entry *appliedEntry) {
 	isForeign := volume.Region(entry.Region) != state.region
 	isConfirmedEarly := state.sent.GetBarrierTerm() == entry.term && state.sent.GetBarrierIndex() >= entry.index
 	isLost := func(loss shardstate.Loss) bool { return loss.Regions.Has(state.region) }
-	if slices.ContainsFunc(entry.Losses, isLost) {
+	// The retainers of a saved file are not among the holders of its change, but their reads wait for those.
+	if entry.HasSavedFile || slices.ContainsFunc(entry.Losses, isLost) {
 		state.await(entry.index)
 	}
 	for _, change := range entry.Changes {

@@ -38,6 +38,8 @@ type Outcome struct {
 	Losses []Loss
 	// Transfers lists the write rights that regions lost.
 	Transfers []Transfer
+	// HasSavedFile is set if the entry has changed an unsaved file, which its retainers hold from now on.
+	HasSavedFile bool
 	// Created lists the new inodes.
 	Created    []*metapb.Attributes
 	LockEvents []LockEvent

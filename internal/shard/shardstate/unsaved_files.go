@@ -65,7 +65,8 @@ func (apply *application) updateUnsavedFiles() {
 		return
 	}
 	for _, change := range apply.Changes {
-		if change.Key.Kind == volume.KindInode {
+		if _, isUnsaved := apply.unsavedFiles[change.Key.Inode]; isUnsaved && change.Key.Kind == volume.KindInode {
+			apply.HasSavedFile = true
 			apply.removeUnsavedFile(change.Key.Inode)
 		}
 	}
