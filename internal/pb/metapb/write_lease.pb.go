@@ -441,8 +441,10 @@ type WriteRight struct {
 	// The index and time of the last entry that renewed the right.
 	Index           uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	UnixNanoseconds int64  `protobuf:"fixed64,4,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The region whose clock gave unix_nanoseconds. It is absent before cluster version 4.
+	ClockRegion   *uint32 `protobuf:"varint,5,opt,name=clock_region,json=clockRegion,proto3,oneof" json:"clock_region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRight) Reset() {
@@ -499,6 +501,13 @@ func (x *WriteRight) GetIndex() uint64 {
 func (x *WriteRight) GetUnixNanoseconds() int64 {
 	if x != nil {
 		return x.UnixNanoseconds
+	}
+	return 0
+}
+
+func (x *WriteRight) GetClockRegion() uint32 {
+	if x != nil && x.ClockRegion != nil {
+		return *x.ClockRegion
 	}
 	return 0
 }
@@ -708,13 +717,15 @@ const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\x13other_session_token\x18\x03 \x01(\x04R\x11otherSessionToken\"S\n" +
 	"\x11AcquireWriteRight\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12(\n" +
-	"\x04mode\x18\x02 \x01(\x0e2\x14.kivo.meta.WriteModeR\x04mode\"\x91\x01\n" +
+	"\x04mode\x18\x02 \x01(\x0e2\x14.kivo.meta.WriteModeR\x04mode\"\xca\x01\n" +
 	"\n" +
 	"WriteRight\x12(\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x14.kivo.meta.WriteModeR\x04mode\x12\x18\n" +
 	"\aregions\x18\x02 \x01(\rR\aregions\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12)\n" +
-	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\"\x18\n" +
+	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\x12&\n" +
+	"\fclock_region\x18\x05 \x01(\rH\x00R\vclockRegion\x88\x01\x01B\x0f\n" +
+	"\r_clock_region\"\x18\n" +
 	"\x16ListWriteLeasesRequest\"m\n" +
 	"\x11WriteLeaseListing\x125\n" +
 	"\aholders\x18\x01 \x03(\v2\x1b.kivo.meta.WriteLeaseHolderR\aholders\x12!\n" +
@@ -782,6 +793,7 @@ func file_internal_pb_metapb_write_lease_proto_init() {
 	}
 	file_internal_pb_metapb_lock_proto_init()
 	file_internal_pb_metapb_write_lease_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_pb_metapb_write_lease_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -148,6 +148,10 @@ func (m *WriteRight) CloneVT() *WriteRight {
 	r.Regions = m.Regions
 	r.Index = m.Index
 	r.UnixNanoseconds = m.UnixNanoseconds
+	if rhs := m.ClockRegion; rhs != nil {
+		tmpVal := *rhs
+		r.ClockRegion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -543,6 +547,11 @@ func (m *WriteRight) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockRegion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ClockRegion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.UnixNanoseconds != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnixNanoseconds))
@@ -855,6 +864,9 @@ func (m *WriteRight) SizeVT() (n int) {
 	}
 	if m.UnixNanoseconds != 0 {
 		n += 9
+	}
+	if m.ClockRegion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ClockRegion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1679,6 +1691,26 @@ func (m *WriteRight) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.UnixNanoseconds = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockRegion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClockRegion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

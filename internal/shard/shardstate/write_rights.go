@@ -50,7 +50,7 @@ func (apply *application) extendWriteRight(inode volume.InodeID, region volume.R
 	if next == lease.NewExclusiveRight(apply.GetOwner(chain)) {
 		apply.writeRights.Remove(apply.store, inode)
 	} else {
-		apply.writeRights.Set(apply.store, inode, next, apply.index, apply.getTime())
+		apply.writeRights.Set(apply.store, inode, next, apply.index, apply.getTimestamp())
 	}
 	apply.addTransfer(volume.InodeKey(inode), previous.GetLosers(next))
 }
@@ -64,7 +64,7 @@ func (apply *application) takeIdleRight(inode volume.InodeID, isLocked bool) {
 		apply.Transfers[index].Regions = apply.Transfers[index].Regions.Without(apply.origin)
 	}
 	if right, isStored := apply.writeRights.Get(inode); isStored && !isLocked && right == lease.NewExclusiveRight(apply.origin) {
-		apply.writeRights.Set(apply.store, inode, lease.WriteRight{}, apply.index, apply.getTime())
+		apply.writeRights.Set(apply.store, inode, lease.WriteRight{}, apply.index, apply.getTimestamp())
 	}
 }
 
@@ -86,7 +86,7 @@ func (apply *application) updateWriteRights() {
 		return
 	}
 	for _, change := range apply.Changes {
-		apply.writeRights.Renew(apply.store, change.Key.Inode, apply.origin, apply.index, apply.getTime())
+		apply.writeRights.Renew(apply.store, change.Key.Inode, apply.origin, apply.index, apply.getTimestamp())
 		if kind := change.Key.Kind; (kind == volume.KindInode || kind == volume.KindSubtree) && len(change.Chain) > 0 && !apply.isFileWrite() {
 			apply.followMove(change)
 		}
@@ -95,7 +95,7 @@ func (apply *application) updateWriteRights() {
 	if apply.isFileWrite() && len(apply.Created) > 0 && apply.Created[0].Mode&syscall.S_IFMT == syscall.S_IFREG {
 		inode := volume.InodeID(apply.Created[0].Inode)
 		if chain, _ := apply.GetChain(apply.store, inode); apply.GetOwner(chain) != apply.origin {
-			apply.writeRights.Set(apply.store, inode, lease.NewExclusiveRight(apply.origin), apply.index, apply.getTime())
+			apply.writeRights.Set(apply.store, inode, lease.NewExclusiveRight(apply.origin), apply.index, apply.getTimestamp())
 		}
 	}
 	if apply.entry.GetRenew() != nil {
@@ -121,11 +121,19 @@ func (apply *application) followMove(change Change) {
 }
 
 func (apply *application) evictWriteRights() {
-	apply.writeRights.Evict(apply.store, apply.getTime(), maxIdleEvictionCount, func(inode volume.InodeID, right lease.WriteRight) {
+	apply.writeRights.Evict(apply.store, apply.getTimestamp(), maxIdleEvictionCount, func(inode volume.InodeID, right lease.WriteRight) {
 		chain, _ := apply.GetChain(apply.store, inode)
 		apply.addTransfer(volume.InodeKey(inode), right.GetLosers(apply.GetWriteRight(chain)))
 	})
 	slices.SortFunc(apply.Transfers, func(left, right Transfer) int { return cmp.Compare(left.Key.Inode, right.Key.Inode) })
+}
+
+func (apply *application) getTimestamp() lease.Timestamp {
+	timestamp := lease.Timestamp{Time: apply.getTime()}
+	if apply.Version.HasRightClockRegions() {
+		timestamp.Region = new(uint32(apply.origin))
+	}
+	return timestamp
 }
 
 func (apply *application) getTime() time.Time { return time.Unix(0, apply.entry.UnixNanoseconds) }

@@ -178,16 +178,33 @@ func TestLoadedRightsAreEvictedLikeBuiltOnes(t *testing.T) {
 	built := lease.LoadWriteRights(store)
 	// The first entry stores three rights, and the next ones one each.
 	for inode := volume.InodeID(1); inode <= lease.MaxWriteRightCount+1; inode++ {
-		built.Set(store, inode, right, max(3, uint64(inode)), startTime)
+		built.Set(store, inode, right, max(3, uint64(inode)), lease.Timestamp{Time: startTime})
 	}
 	renewalTime := startTime.Add(time.Minute)
-	built.Renew(store, 4, 1, 1<<20, renewalTime)
+	built.Renew(store, 4, 1, 1<<20, lease.Timestamp{Time: renewalTime})
 	for _, rights := range []*lease.WriteRights{lease.LoadWriteRights(store), built} {
 		evict := func(now time.Time, limit int) (evicted []volume.InodeID) {
-			rights.Evict(store, now, limit, func(inode volume.InodeID, _ lease.WriteRight) { evicted = append(evicted, inode) })
+			rights.Evict(store, lease.Timestamp{Time: now}, limit, func(inode volume.InodeID, _ lease.WriteRight) {
+				evicted = append(evicted, inode)
+			})
 			return evicted
 		}
 		require.ElementsMatch(t, []volume.InodeID{1, 2, 3}, evict(renewalTime, 2))
 		require.Equal(t, []volume.InodeID{5, 6}, evict(startTime.Add(time.Hour), 2))
 	}
+}
+
+func TestRightIsIdleOnlyByTheClockThatStoredIt(t *testing.T) {
+	store, east, west := kv.NewMemory(), new(uint32(0)), new(uint32(1))
+	lease.LoadWriteRights(store).Set(store, 7, lease.NewExclusiveRight(0), 1, lease.Timestamp{Time: startTime, Region: east})
+	rights := lease.LoadWriteRights(store)
+	isEvicted := func(offset time.Duration, region *uint32) bool {
+		rights.Evict(store, lease.Timestamp{Time: startTime.Add(offset), Region: region}, 1, func(volume.InodeID, lease.WriteRight) {})
+		_, isStored := rights.Get(7)
+		return !isStored
+	}
+	require.False(t, isEvicted(time.Hour, west))
+	require.False(t, isEvicted(-time.Hour, west))
+	require.False(t, isEvicted(time.Minute, east))
+	require.True(t, isEvicted(time.Hour, east))
 }

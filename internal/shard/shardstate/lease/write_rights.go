@@ -71,6 +71,13 @@ func (right WriteRight) GetLosers(next WriteRight) (losers volume.RegionSet) {
 	return losers
 }
 
+// Timestamp is a reading of one region's wall clock. The clocks of two regions can differ by any offset.
+type Timestamp struct {
+	time.Time
+	// Region is nil if the cluster version does not record it.
+	Region *uint32
+}
+
 // WriteRights is the replicated set of the rights that differ from the default, by which an inode's owner has it exclusively.
 type WriteRights struct {
 	// stored is ordered by log index. The order within one index is not stored, so nothing may depend on it.
@@ -106,14 +113,16 @@ func decodeWriteRight(stored *metapb.WriteRight) WriteRight {
 }
 
 // Set stores right on behalf of the entry with this index and time.
-func (rights *WriteRights) Set(store kv.Writer, inode volume.InodeID, right WriteRight, index uint64, now time.Time) {
-	stored := &metapb.WriteRight{Mode: right.Mode, Regions: uint32(right.Regions), Index: index, UnixNanoseconds: now.UnixNano()}
+func (rights *WriteRights) Set(store kv.Writer, inode volume.InodeID, right WriteRight, index uint64, now Timestamp) {
+	stored := &metapb.WriteRight{
+		Mode: right.Mode, Regions: uint32(right.Regions), Index: index, UnixNanoseconds: now.UnixNano(), ClockRegion: now.Region,
+	}
 	rights.stored.Add(inode, stored)
 	kv.SetMessage(store, encodeWriteRightKey(inode), stored)
 }
 
 // Renew records a use of the stored right to inode by region.
-func (rights *WriteRights) Renew(store kv.Writer, inode volume.InodeID, region volume.Region, index uint64, now time.Time) {
+func (rights *WriteRights) Renew(store kv.Writer, inode volume.InodeID, region volume.Region, index uint64, now Timestamp) {
 	stored, _ := rights.stored.Peek(inode)
 	if right := decodeWriteRight(stored); right.Regions.Has(region) && getAge(stored, now) >= writeRightRenewalInterval {
 		rights.Set(store, inode, right, index, now)
@@ -121,8 +130,14 @@ func (rights *WriteRights) Renew(store kv.Writer, inode volume.InodeID, region v
 }
 
 // getAge also counts a time in the future, which a stepped wall clock leaves behind.
-func getAge(stored *metapb.WriteRight, now time.Time) time.Duration {
+func getAge(stored *metapb.WriteRight, now Timestamp) time.Duration {
 	return now.Sub(time.Unix(0, stored.UnixNanoseconds)).Abs()
+}
+
+// isIdle compares only readings of one clock. An offset above writeRightIdleTime would otherwise evict each right at once.
+func isIdle(stored *metapb.WriteRight, now Timestamp) bool {
+	isSameClock := stored.ClockRegion == nil || now.Region != nil && *stored.ClockRegion == *now.Region
+	return isSameClock && getAge(stored, now) >= writeRightIdleTime
 }
 
 // Remove deletes the stored right to inode, if there is one.
@@ -134,14 +149,14 @@ func (rights *WriteRights) Remove(store kv.Writer, inode volume.InodeID) {
 
 // Evict removes rights that are idle or past MaxWriteRightCount, and passes each to visit. It removes all rights of one entry
 // or none, so the result does not depend on whether the table was loaded or built. It removes about limit idle ones.
-func (rights *WriteRights) Evict(store kv.Writer, now time.Time, limit int, visit func(volume.InodeID, WriteRight)) {
+func (rights *WriteRights) Evict(store kv.Writer, now Timestamp, limit int, visit func(volume.InodeID, WriteRight)) {
 	var lastIndex uint64
 	for count := 0; ; count++ {
 		inode, stored, isFound := rights.stored.GetOldest()
 		if !isFound {
 			return
 		}
-		isDue := rights.stored.Len() > MaxWriteRightCount || count < limit && getAge(stored, now) >= writeRightIdleTime
+		isDue := rights.stored.Len() > MaxWriteRightCount || count < limit && isIdle(stored, now)
 		if !isDue && stored.Index != lastIndex {
 			return
 		}
