@@ -66,3 +66,20 @@ subleases on whole directories, with a bounded history of changed keys per direc
 
 **Wrong guess:** that the overload lasted because slow misses start no revalidation. A version in which each slow miss paid for 32 facts made it worse:
 at 200/s without spillover, the p99 of the fourth period rose from 26 to 30 s, and with spillover from 0.3 to 4.8 and 8.7 s. It was dropped.
+
+## The hub's loss and return on one machine
+
+`c30e514` on 32 cores that ran nothing else, 11 of them for the nodes. East was killed 10 s into the measurement, and started 25 s later. Each row is one run,
+and gives the highest save p99 of any second, in ms for east / west / europe. None had a failed call or a wrong answer.
+
+| Load of the publisher mix | Loss | While down | Restart | Failback, 5 to 20 s later |
+|---|---|---|---|---|
+| 84 mounts, 5,500/s, 5,000 cached files and 5 locks each | 3,359 / 1,270 / 1,450 | 479 / 210 / 220 | 893 / 297 / 295 | 532 / 295 / 330 |
+| 336 API clients, 8,250/s, the same | 3,490 / 1,155 / 1,139 | 358 / 187 / 185 | 3,277 / 610 / 659 | 1,655 / 315 / 1,671 |
+| The same without cached files and locks | 3,490 / 1,130 / 1,098 | 1,081 / 200 / 202 | 1,032 / 311 / 324 | 1,597 / 240 / 1,360 |
+| 336 API clients, 13,500/s, with them | 3,539 / 1,188 / 1,163 | 360 / 206 / 212 | 1,565 / 569 / 659 | 2,769 / 496 / 2,834 |
+
+At this size the loss takes as long with cached files as without, and **the return is what grows with the load**. Neither of its stalls has been traced:
+
+- At the restart only east's saves wait, and not its renames. Its chunk store probably takes uploads before it can forward them promptly (inferred).
+- The failback coincides with 500 to 770 ordered reads per second and up to 14 handoffs, and stalls europe too.
