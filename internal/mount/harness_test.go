@@ -220,7 +220,16 @@ func readMapping(mapping []byte) ([]byte, error) {
 	return captureOutput(func(output int) (int, error) { return unix.Write(output, mapping) })
 }
 
+// readWithSendfile makes one call. It blocks signals, because splice_from_pipe_next ends the call after any 64 KiB if one is pending.
 func readWithSendfile(file *os.File) ([]byte, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var blocked, previous unix.Sigset_t
+	blocked.Val[0] = ^blocked.Val[0]
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &previous); err != nil {
+		return nil, err
+	}
+	defer func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil) }() // The same call has just succeeded.
 	return captureOutput(func(output int) (int, error) { return unix.Sendfile(output, int(file.Fd()), new(int64), 1<<30) })
 }
 
