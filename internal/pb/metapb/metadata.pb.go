@@ -984,6 +984,8 @@ type Request struct {
 	// For a create that no replica has received before: the client asks for a FirstLease, and can continue after an Acceptance.
 	NeedsFirstLease  bool `protobuf:"varint,14,opt,name=needs_first_lease,json=needsFirstLease,proto3" json:"needs_first_lease,omitempty"`
 	AllowsAcceptance bool `protobuf:"varint,13,opt,name=allows_acceptance,json=allowsAcceptance,proto3" json:"allows_acceptance,omitempty"`
+	// The Acceptance may also precede the commit. The client then marks the name if the create is lost; see Write.lost_create.
+	AllowsUncommittedAcceptance bool `protobuf:"varint,19,opt,name=allows_uncommitted_acceptance,json=allowsUncommittedAcceptance,proto3" json:"allows_uncommitted_acceptance,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Operation
@@ -1075,6 +1077,13 @@ func (x *Request) GetNeedsFirstLease() bool {
 func (x *Request) GetAllowsAcceptance() bool {
 	if x != nil {
 		return x.AllowsAcceptance
+	}
+	return false
+}
+
+func (x *Request) GetAllowsUncommittedAcceptance() bool {
+	if x != nil {
+		return x.AllowsUncommittedAcceptance
 	}
 	return false
 }
@@ -2331,7 +2340,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInvalidation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x12!\n" +
-	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\x99\x06\n" +
+	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xdd\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
@@ -2340,7 +2349,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x10is_directory_hot\x18\x12 \x01(\bR\x0eisDirectoryHot\x124\n" +
 	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\x12*\n" +
 	"\x11needs_first_lease\x18\x0e \x01(\bR\x0fneedsFirstLease\x12+\n" +
-	"\x11allows_acceptance\x18\r \x01(\bR\x10allowsAcceptance\x124\n" +
+	"\x11allows_acceptance\x18\r \x01(\bR\x10allowsAcceptance\x12B\n" +
+	"\x1dallows_uncommitted_acceptance\x18\x13 \x01(\bR\x1ballowsUncommittedAcceptance\x124\n" +
 	"\toperation\x18\x04 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12+\n" +
 	"\x06lookup\x18\x05 \x01(\v2\x11.kivo.meta.LookupH\x00R\x06lookup\x122\n" +
 	"\tget_inode\x18\x06 \x01(\v2\x13.kivo.meta.GetInodeH\x00R\bgetInode\x12A\n" +

@@ -379,6 +379,7 @@ func (m *Request) CloneVT() *Request {
 	r.Position = m.Position.CloneVT()
 	r.NeedsFirstLease = m.NeedsFirstLease
 	r.AllowsAcceptance = m.AllowsAcceptance
+	r.AllowsUncommittedAcceptance = m.AllowsUncommittedAcceptance
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isRequest_Kind }).CloneVT()
 	}
@@ -1714,6 +1715,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.AllowsUncommittedAcceptance {
+		i--
+		if m.AllowsUncommittedAcceptance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsDirectoryHot {
 		i--
@@ -3316,6 +3329,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsDirectoryHot {
+		n += 3
+	}
+	if m.AllowsUncommittedAcceptance {
 		n += 3
 	}
 	if m.Position != nil {
@@ -6251,6 +6267,26 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDirectoryHot = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsUncommittedAcceptance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsUncommittedAcceptance = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Position", wireType)

@@ -1096,7 +1096,11 @@ type Write struct {
 	// it back, with all later ones. Ignored before cluster version 3.
 	AbandonedSequence uint64 `protobuf:"varint,11,opt,name=abandoned_sequence,json=abandonedSequence,proto3" json:"abandoned_sequence,omitempty"`
 	// That of the write lease under which the changes were made.
-	Fence         *WriteFence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *WriteFence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
+	// For a mark: the directory and name of the inode's accepted create, which may not have applied. If the shard lacks the inode,
+	// the file that has continued that name is marked instead. The Write fails with EEXIST, and returns the inode, if the name holds
+	// anything else, and with ENOENT if it is absent. The shard then records the name as lost. Needs cluster version 4.
+	LostCreate    *Create `protobuf:"bytes,16,opt,name=lost_create,json=lostCreate,proto3" json:"lost_create,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1215,13 @@ func (x *Write) GetAbandonedSequence() uint64 {
 func (x *Write) GetFence() *WriteFence {
 	if x != nil {
 		return x.Fence
+	}
+	return nil
+}
+
+func (x *Write) GetLostCreate() *Create {
+	if x != nil {
+		return x.LostCreate
 	}
 	return nil
 }
@@ -1490,7 +1501,10 @@ type Create struct {
 	// has taken it since, a create that is not exclusive makes a file without a link.
 	IsNameAbsent bool `protobuf:"varint,9,opt,name=is_name_absent,json=isNameAbsent,proto3" json:"is_name_absent,omitempty"`
 	// If set, the directory must let this user add a name.
-	Caller        *Caller `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller *Caller `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The open has neither O_TRUNC nor O_EXCL, so it would have kept the content of an earlier file. If the name is recorded as lost,
+	// the new file has has_lost_writes. Ignored before cluster version 4.
+	ContinuesName bool `protobuf:"varint,11,opt,name=continues_name,json=continuesName,proto3" json:"continues_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1607,13 @@ func (x *Create) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *Create) GetContinuesName() bool {
+	if x != nil {
+		return x.ContinuesName
+	}
+	return false
 }
 
 // Caller is the unprivileged user of an operation. Apply fails the operation
@@ -3612,6 +3633,8 @@ type InodeRecord struct {
 	Writers []*Writer `protobuf:"bytes,22,rep,name=writers,proto3" json:"writers,omitempty"`
 	// The highest token of a truncation to 0. Needs cluster version 4.
 	ReplacementToken uint64 `protobuf:"varint,23,opt,name=replacement_token,json=replacementToken,proto3" json:"replacement_token,omitempty"`
+	// Create.continues_name. Needs cluster version 4.
+	ContinuesName bool `protobuf:"varint,24,opt,name=continues_name,json=continuesName,proto3" json:"continues_name,omitempty"`
 	// The epoch in which the shard stored this row, or 0 if it kept no snapshot then.
 	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3779,6 +3802,13 @@ func (x *InodeRecord) GetReplacementToken() uint64 {
 		return x.ReplacementToken
 	}
 	return 0
+}
+
+func (x *InodeRecord) GetContinuesName() bool {
+	if x != nil {
+		return x.ContinuesName
+	}
+	return false
 }
 
 func (x *InodeRecord) GetEpoch() uint64 {
@@ -4536,7 +4566,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04kind\"%\n" +
 	"\tKeepAlive\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\t\n" +
-	"\aNoSpace\"\xd4\x04\n" +
+	"\aNoSpace\"\x88\x05\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -4554,7 +4584,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x06writer\x18\n" +
 	" \x01(\v2\x17.kivo.meta.WriterUpdateR\x06writer\x12-\n" +
 	"\x12abandoned_sequence\x18\v \x01(\x04R\x11abandonedSequence\x12+\n" +
-	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
+	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fence\x122\n" +
+	"\vlost_create\x18\x10 \x01(\v2\x11.kivo.meta.CreateR\n" +
+	"lostCreateB\x10\n" +
 	"\x0e_truncate_size\"\x97\x02\n" +
 	"\fWriterUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
@@ -4577,7 +4609,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
 	"is_erasing\x18\x03 \x01(\bR\tisErasing\x12\x1d\n" +
 	"\n" +
-	"keeps_size\x18\x04 \x01(\bR\tkeepsSize\"\x96\x02\n" +
+	"keeps_size\x18\x04 \x01(\bR\tkeepsSize\"\xbd\x02\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -4589,7 +4621,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x06access\x18\b \x01(\rR\x06access\x12$\n" +
 	"\x0eis_name_absent\x18\t \x01(\bR\fisNameAbsent\x12)\n" +
 	"\x06caller\x18\n" +
-	" \x01(\v2\x11.kivo.meta.CallerR\x06caller\"[\n" +
+	" \x01(\v2\x11.kivo.meta.CallerR\x06caller\x12%\n" +
+	"\x0econtinues_name\x18\v \x01(\bR\rcontinuesName\"[\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12'\n" +
@@ -4754,7 +4787,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xc4\x06\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xeb\x06\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -4783,7 +4816,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vnext_parent\x18\x15 \x01(\x06R\n" +
 	"nextParent\x12+\n" +
 	"\awriters\x18\x16 \x03(\v2\x11.kivo.meta.WriterR\awriters\x12+\n" +
-	"\x11replacement_token\x18\x17 \x01(\x04R\x10replacementToken\x12\x14\n" +
+	"\x11replacement_token\x18\x17 \x01(\x04R\x10replacementToken\x12%\n" +
+	"\x0econtinues_name\x18\x18 \x01(\bR\rcontinuesName\x12\x14\n" +
 	"\x05epoch\x18( \x01(\x04R\x05epoch\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
@@ -4961,79 +4995,80 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	16, // 18: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
 	14, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
 	54, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
-	18, // 21: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
-	5,  // 22: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	5,  // 23: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	5,  // 24: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	20, // 25: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
-	9,  // 26: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	18, // 27: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	25, // 28: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	26, // 29: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	4,  // 30: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	27, // 31: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	18, // 32: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	24, // 33: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
-	25, // 34: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	10, // 35: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	23, // 36: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
-	8,  // 37: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	30, // 38: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	4,  // 39: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	31, // 40: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	34, // 41: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	4,  // 42: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	9,  // 43: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	7,  // 44: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 45: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	25, // 46: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	6,  // 47: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	37, // 48: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	25, // 49: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	28, // 50: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	39, // 51: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	36, // 52: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	6,  // 53: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	40, // 54: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	41, // 55: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	42, // 56: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	36, // 57: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	6,  // 58: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 59: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	7,  // 60: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	36, // 61: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	36, // 62: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 63: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	4,  // 64: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	37, // 65: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	45, // 66: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	55, // 67: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	55, // 68: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	55, // 69: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	15, // 70: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	5,  // 71: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	37, // 72: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	47, // 73: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	37, // 74: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	15, // 75: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	7,  // 76: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 77: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	23, // 78: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	5,  // 79: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	49, // 80: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	49, // 81: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
-	51, // 82: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
-	3,  // 83: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
-	25, // 84: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
-	53, // 85: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	25, // 86: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	33, // 87: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	32, // 88: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	88, // [88:89] is the sub-list for method output_type
-	87, // [87:88] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	17, // 21: kivo.meta.Write.lost_create:type_name -> kivo.meta.Create
+	18, // 22: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
+	5,  // 23: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	5,  // 24: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	5,  // 25: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	20, // 26: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
+	9,  // 27: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	18, // 28: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	25, // 29: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	26, // 30: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	4,  // 31: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	27, // 32: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	18, // 33: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	24, // 34: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	25, // 35: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	10, // 36: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	23, // 37: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	8,  // 38: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	30, // 39: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	4,  // 40: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	31, // 41: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	34, // 42: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	4,  // 43: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	9,  // 44: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	7,  // 45: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 46: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	25, // 47: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	6,  // 48: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	37, // 49: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	25, // 50: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	28, // 51: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	39, // 52: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	36, // 53: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	6,  // 54: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	40, // 55: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	41, // 56: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	42, // 57: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	36, // 58: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	6,  // 59: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 60: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	7,  // 61: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	36, // 62: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	36, // 63: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 64: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	4,  // 65: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	37, // 66: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	45, // 67: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	55, // 68: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	55, // 69: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	55, // 70: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	15, // 71: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
+	5,  // 72: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	37, // 73: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	47, // 74: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	37, // 75: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	15, // 76: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	7,  // 77: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 78: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	23, // 79: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	5,  // 80: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	49, // 81: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	49, // 82: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	51, // 83: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	3,  // 84: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
+	25, // 85: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	53, // 86: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	25, // 87: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	33, // 88: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	32, // 89: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	89, // [89:90] is the sub-list for method output_type
+	88, // [88:89] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }

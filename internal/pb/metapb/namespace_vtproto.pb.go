@@ -319,6 +319,7 @@ func (m *Write) CloneVT() *Write {
 	r.Writer = m.Writer.CloneVT()
 	r.AbandonedSequence = m.AbandonedSequence
 	r.Fence = m.Fence.CloneVT()
+	r.LostCreate = m.LostCreate.CloneVT()
 	if rhs := m.TruncateSize; rhs != nil {
 		tmpVal := *rhs
 		r.TruncateSize = &tmpVal
@@ -432,6 +433,7 @@ func (m *Create) CloneVT() *Create {
 	r.Access = m.Access
 	r.IsNameAbsent = m.IsNameAbsent
 	r.Caller = m.Caller.CloneVT()
+	r.ContinuesName = m.ContinuesName
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1186,6 +1188,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.FirstParent = m.FirstParent
 	r.NextParent = m.NextParent
 	r.ReplacementToken = m.ReplacementToken
+	r.ContinuesName = m.ContinuesName
 	r.Epoch = m.Epoch
 	if rhs := m.Layers; rhs != nil {
 		tmpContainer := make([]*LayerRange, len(rhs))
@@ -2249,6 +2252,18 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostCreate != nil {
+		size, err := m.LostCreate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Fence != nil {
 		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2609,6 +2624,16 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContinuesName {
+		i--
+		if m.ContinuesName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
@@ -4635,6 +4660,18 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ContinuesName {
+		i--
+		if m.ContinuesName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ReplacementToken != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacementToken))
 		i--
@@ -5834,6 +5871,10 @@ func (m *Write) SizeVT() (n int) {
 		l = m.Fence.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LostCreate != nil {
+		l = m.LostCreate.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5957,6 +5998,9 @@ func (m *Create) SizeVT() (n int) {
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ContinuesName {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6759,6 +6803,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 	}
 	if m.ReplacementToken != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacementToken))
+	}
+	if m.ContinuesName {
+		n += 3
 	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
@@ -9193,6 +9240,42 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCreate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LostCreate == nil {
+				m.LostCreate = &Create{}
+			}
+			if err := m.LostCreate.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9994,6 +10077,26 @@ func (m *Create) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15270,6 +15373,26 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesName = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
