@@ -34,6 +34,8 @@ const (
 	waitTimeout  = 30 * time.Second
 	pollInterval = 20 * time.Millisecond
 	nobodyID     = 65534
+	// visibleCreateFlags create a file that other regions see when open returns. Without O_EXCL, promise 7 lets them miss it until close.
+	visibleCreateFlags = os.O_CREATE | os.O_EXCL
 )
 
 // testCluster is a dev cluster with one mount per region.

@@ -150,7 +150,7 @@ func testSplitAppends(t *testing.T, cluster *testCluster) {
 
 // Unlike os.File, these calls are not repeated after EINTR.
 func testChangesAtOutdatedSize(t *testing.T, cluster *testCluster) {
-	writer := openFile(t, cluster.west+"/file", os.O_WRONLY|os.O_CREATE)
+	writer := openFile(t, cluster.west+"/file", os.O_WRONLY|visibleCreateFlags)
 	appendAndClose(t, cluster.east+"/file", []byte("east"))
 	require.NoError(t, unix.Ftruncate(int(writer.Fd()), 0))
 	appendAndClose(t, cluster.east+"/file", []byte("east"))
@@ -177,11 +177,11 @@ func testConcurrentAppendFlags(t *testing.T, cluster *testCluster) {
 func testWritesAtOutdatedSize(t *testing.T, cluster *testCluster) {
 	for index, flags := range []int{os.O_WRONLY, os.O_RDWR} {
 		prefix := "/" + strconv.Itoa(index)
-		rewriter := openFile(t, cluster.west+prefix+"rewritten", flags|os.O_CREATE|os.O_TRUNC)
+		rewriter := openFile(t, cluster.west+prefix+"rewritten", flags|visibleCreateFlags|os.O_TRUNC)
 		writeFile(t, cluster.east+prefix+"rewritten", []byte("east"))
 		require.NoError(t, writeWithFlags(rewriter, "west", 0), "after O_TRUNC")
 
-		rangeWriter := openFile(t, cluster.west+prefix+"ranges", flags|os.O_CREATE)
+		rangeWriter := openFile(t, cluster.west+prefix+"ranges", flags|visibleCreateFlags)
 		require.NoError(t, writeAt(openFile(t, cluster.east+prefix+"ranges", os.O_WRONLY), []byte("east"), 4))
 		require.NoError(t, writeWithFlags(rangeWriter, "west", 0), "into a hole")
 	}
@@ -195,7 +195,7 @@ func testWritesAtOutdatedSize(t *testing.T, cluster *testCluster) {
 
 // A hidden caller's ftruncate to the kernel's outdated size equals a rollback, so it fails until the kernel has the current size.
 func testAmbiguousTruncation(t *testing.T, cluster *testCluster) {
-	writer := openFile(t, cluster.west+"/file", os.O_WRONLY|os.O_CREATE)
+	writer := openFile(t, cluster.west+"/file", os.O_WRONLY|visibleCreateFlags)
 	require.NoError(t, unix.Fallocate(int(writer.Fd()), 0, 0, 4))
 	appendAndClose(t, cluster.east+"/file", []byte("east"))
 	require.ErrorIs(t, unix.Ftruncate(int(writer.Fd()), 4), unix.ESTALE)
@@ -222,7 +222,7 @@ func testAmbiguousTruncation(t *testing.T, cluster *testCluster) {
 func testUnambiguousWrites(t *testing.T, cluster *testCluster) {
 	for index, flags := range []int{os.O_WRONLY, os.O_RDWR} {
 		prefix := "/" + strconv.Itoa(index)
-		holder := openFile(t, cluster.west+prefix+"locked", flags|os.O_CREATE)
+		holder := openFile(t, cluster.west+prefix+"locked", flags|visibleCreateFlags)
 		appendAndClose(t, cluster.east+prefix+"locked", []byte("east"))
 		require.NoError(t, errors.Join(unix.Flock(int(holder.Fd()), unix.LOCK_EX), writeWithFlags(holder, "west", 0)), "after a lock")
 

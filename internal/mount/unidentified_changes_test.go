@@ -139,7 +139,7 @@ func testAppendsToSharedLog(t *testing.T, cluster *testCluster, write flaggedWri
 
 // testAppendsToRotatedLog moves the kernel's size both ways during the appends. None may be taken for one with RWF_NOAPPEND.
 func testAppendsToRotatedLog(t *testing.T, cluster *testCluster, write flaggedWriter, openFlags int) {
-	appender := openFile(t, cluster.west+"/log", openFlags|os.O_APPEND|os.O_CREATE)
+	appender := openFile(t, cluster.west+"/log", openFlags|os.O_APPEND|visibleCreateFlags)
 	defer repeatInBackground(t, func(number int) error { return os.Truncate(cluster.east+"/log", int64(number%2*1000)) })()
 	defer repeatInBackground(t, func(int) error { return unix.Stat(appender.Name(), new(unix.Stat_t)) })()
 	for range 60 {
@@ -149,7 +149,7 @@ func testAppendsToRotatedLog(t *testing.T, cluster *testCluster, write flaggedWr
 
 // testDatabaseWrites lets two mounts take turns under a lock. Each overwrites the other's last page, and extends the file.
 func testDatabaseWrites(t *testing.T, cluster *testCluster, write flaggedWriter, openFlags int) {
-	files := []*os.File{openFile(t, cluster.west+"/table", openFlags|os.O_CREATE), openFile(t, cluster.east+"/table", os.O_RDWR)}
+	files := []*os.File{openFile(t, cluster.west+"/table", openFlags|visibleCreateFlags), openFile(t, cluster.east+"/table", os.O_RDWR)}
 	var expected []byte
 	for turn := range 6 {
 		file, offset := files[turn%2], max(len(expected)-testPageSize, 0)
