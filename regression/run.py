@@ -36,6 +36,7 @@ class ListEntry:
 class RunResult:
     outcome: str
     duration_seconds: float
+    detail: str
 
 
 def find_scripts() -> dict[str, Path]:
@@ -116,7 +117,7 @@ def run_one_script(name: str, script: Path, run_index: int, options: argparse.Na
     detail = summary.removeprefix(outcome).removeprefix(": ")[:240]
     duration_seconds = time.monotonic() - start_time
     print(f"{outcome} {name} ({duration_seconds:.0f} s) {detail}\n", end="", flush=True)
-    return RunResult(outcome, duration_seconds)
+    return RunResult(outcome, duration_seconds, detail)
 
 
 def run_with_repetitions(name: str, script: Path, entry: ListEntry | None, options: argparse.Namespace) -> RunResult:
@@ -172,7 +173,7 @@ def main() -> int:
     exit_status = 0
     for name, result in sorted(results.items()):
         if mismatch := describe_mismatch(name, result.outcome, entries.get(name)):
-            print(mismatch)
+            print(f"{mismatch} ({result.detail})" if result.detail else mismatch)
             exit_status = 1
         elif result.outcome == "PASS" and name in entries:
             print(f"passed, and is marked intermittent in {entries[name].list_name}.txt: {name}")
