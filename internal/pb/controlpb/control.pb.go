@@ -255,6 +255,9 @@ type OpenSessionResponse struct {
 	UnfencedPredecessors []*metapb.SessionToken `protobuf:"bytes,10,rep,name=unfenced_predecessors,json=unfencedPredecessors,proto3" json:"unfenced_predecessors,omitempty"`
 	// The active cluster version, or 0 if it is below 4 or unknown.
 	ActiveVersion uint32 `protobuf:"varint,11,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	// Both are set for the certificate of a tenant.
+	TenantRoot    uint64                  `protobuf:"fixed64,50,opt,name=tenant_root,json=tenantRoot,proto3" json:"tenant_root,omitempty"`
+	RangeGrant    *metapb.InodeRangeGrant `protobuf:"bytes,51,opt,name=range_grant,json=rangeGrant,proto3" json:"range_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +332,20 @@ func (x *OpenSessionResponse) GetActiveVersion() uint32 {
 		return x.ActiveVersion
 	}
 	return 0
+}
+
+func (x *OpenSessionResponse) GetTenantRoot() uint64 {
+	if x != nil {
+		return x.TenantRoot
+	}
+	return 0
+}
+
+func (x *OpenSessionResponse) GetRangeGrant() *metapb.InodeRangeGrant {
+	if x != nil {
+		return x.RangeGrant
+	}
+	return nil
 }
 
 type FenceSessionsRequest struct {
@@ -863,8 +880,10 @@ func (x *AllocateInodeRangeRequest) GetToken() *metapb.SessionToken {
 }
 
 type AllocateInodeRangeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	InodeRange    uint32                 `protobuf:"varint,1,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	InodeRange uint32                 `protobuf:"varint,1,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
+	// Set for the certificate of a tenant.
+	RangeGrant    *metapb.InodeRangeGrant `protobuf:"bytes,50,opt,name=range_grant,json=rangeGrant,proto3" json:"range_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +923,13 @@ func (x *AllocateInodeRangeResponse) GetInodeRange() uint32 {
 		return x.InodeRange
 	}
 	return 0
+}
+
+func (x *AllocateInodeRangeResponse) GetRangeGrant() *metapb.InodeRangeGrant {
+	if x != nil {
+		return x.RangeGrant
+	}
+	return nil
 }
 
 // MoveLockRequest names one acquisition of the directory-move lock.
@@ -1009,7 +1035,7 @@ var File_internal_pb_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/pb/controlpb/control.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a!internal/pb/metapb/metadata.proto\"d\n" +
+	"#internal/pb/controlpb/control.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a!internal/pb/metapb/metadata.proto\x1a\x1finternal/pb/metapb/tenant.proto\"d\n" +
 	"\x0eClientIdentity\x12\x1b\n" +
 	"\thost_name\x18\x01 \x01(\fR\bhostName\x12\x1d\n" +
 	"\n" +
@@ -1027,7 +1053,7 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\bposition\x18\x06 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12B\n" +
 	"\x1daccepts_unfenced_predecessors\x18\n" +
 	" \x01(\bR\x1bacceptsUnfencedPredecessors\x12/\n" +
-	"\x05build\x18\v \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"\xc7\x02\n" +
+	"\x05build\x18\v \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"\xa5\x03\n" +
 	"\x13OpenSessionResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x1f\n" +
 	"\vinode_range\x18\x02 \x01(\rR\n" +
@@ -1037,7 +1063,11 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x14was_previous_evicted\x18\x04 \x01(\bR\x12wasPreviousEvicted\x12L\n" +
 	"\x15unfenced_predecessors\x18\n" +
 	" \x03(\v2\x17.kivo.meta.SessionTokenR\x14unfencedPredecessors\x12%\n" +
-	"\x0eactive_version\x18\v \x01(\rR\ractiveVersion\"]\n" +
+	"\x0eactive_version\x18\v \x01(\rR\ractiveVersion\x12\x1f\n" +
+	"\vtenant_root\x182 \x01(\x06R\n" +
+	"tenantRoot\x12;\n" +
+	"\vrange_grant\x183 \x01(\v2\x1a.kivo.meta.InodeRangeGrantR\n" +
+	"rangeGrant\"]\n" +
 	"\x14FenceSessionsRequest\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.kivo.meta.SessionTokenR\x06tokens\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x17\n" +
@@ -1069,10 +1099,12 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\"\x16\n" +
 	"\x14CloseSessionResponse\"J\n" +
 	"\x19AllocateInodeRangeRequest\x12-\n" +
-	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\"=\n" +
+	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\"z\n" +
 	"\x1aAllocateInodeRangeResponse\x12\x1f\n" +
 	"\vinode_range\x18\x01 \x01(\rR\n" +
-	"inodeRange\"X\n" +
+	"inodeRange\x12;\n" +
+	"\vrange_grant\x182 \x01(\v2\x1a.kivo.meta.InodeRangeGrantR\n" +
+	"rangeGrant\"X\n" +
 	"\x0fMoveLockRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"+\n" +
@@ -1122,6 +1154,7 @@ var file_internal_pb_controlpb_control_proto_goTypes = []any{
 	(*metapb.SessionToken)(nil),        // 17: kivo.meta.SessionToken
 	(*metapb.HistoryPosition)(nil),     // 18: kivo.meta.HistoryPosition
 	(*clusterpb.ClusterMap)(nil),       // 19: kivo.cluster.ClusterMap
+	(*metapb.InodeRangeGrant)(nil),     // 20: kivo.meta.InodeRangeGrant
 }
 var file_internal_pb_controlpb_control_proto_depIdxs = []int32{
 	0,  // 0: kivo.control.OpenSessionRequest.client:type_name -> kivo.control.ClientIdentity
@@ -1131,36 +1164,38 @@ var file_internal_pb_controlpb_control_proto_depIdxs = []int32{
 	17, // 4: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
 	19, // 5: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
 	17, // 6: kivo.control.OpenSessionResponse.unfenced_predecessors:type_name -> kivo.meta.SessionToken
-	17, // 7: kivo.control.FenceSessionsRequest.tokens:type_name -> kivo.meta.SessionToken
-	17, // 8: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
-	7,  // 9: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
-	1,  // 10: kivo.control.RenewSessionRequest.build:type_name -> kivo.control.ClientBuild
-	19, // 11: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	18, // 12: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
-	17, // 13: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
-	17, // 14: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
-	17, // 15: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
-	2,  // 16: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
-	6,  // 17: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
-	9,  // 18: kivo.control.Control.ListCandidates:input_type -> kivo.control.CandidateRequest
-	11, // 19: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
-	4,  // 20: kivo.control.Control.FenceSessions:input_type -> kivo.control.FenceSessionsRequest
-	13, // 21: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
-	15, // 22: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
-	15, // 23: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
-	3,  // 24: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
-	8,  // 25: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
-	10, // 26: kivo.control.Control.ListCandidates:output_type -> kivo.control.CandidatePage
-	12, // 27: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
-	5,  // 28: kivo.control.Control.FenceSessions:output_type -> kivo.control.FenceSessionsResponse
-	14, // 29: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
-	16, // 30: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
-	16, // 31: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
-	24, // [24:32] is the sub-list for method output_type
-	16, // [16:24] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 7: kivo.control.OpenSessionResponse.range_grant:type_name -> kivo.meta.InodeRangeGrant
+	17, // 8: kivo.control.FenceSessionsRequest.tokens:type_name -> kivo.meta.SessionToken
+	17, // 9: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
+	7,  // 10: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
+	1,  // 11: kivo.control.RenewSessionRequest.build:type_name -> kivo.control.ClientBuild
+	19, // 12: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	18, // 13: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
+	17, // 14: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
+	17, // 15: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
+	20, // 16: kivo.control.AllocateInodeRangeResponse.range_grant:type_name -> kivo.meta.InodeRangeGrant
+	17, // 17: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
+	2,  // 18: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
+	6,  // 19: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
+	9,  // 20: kivo.control.Control.ListCandidates:input_type -> kivo.control.CandidateRequest
+	11, // 21: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
+	4,  // 22: kivo.control.Control.FenceSessions:input_type -> kivo.control.FenceSessionsRequest
+	13, // 23: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
+	15, // 24: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
+	15, // 25: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
+	3,  // 26: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
+	8,  // 27: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
+	10, // 28: kivo.control.Control.ListCandidates:output_type -> kivo.control.CandidatePage
+	12, // 29: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
+	5,  // 30: kivo.control.Control.FenceSessions:output_type -> kivo.control.FenceSessionsResponse
+	14, // 31: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
+	16, // 32: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
+	16, // 33: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_control_proto_init() }

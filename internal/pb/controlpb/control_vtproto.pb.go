@@ -102,9 +102,17 @@ func (m *OpenSessionResponse) CloneVT() *OpenSessionResponse {
 	r := new(OpenSessionResponse)
 	r.Token = m.Token.CloneVT()
 	r.InodeRange = m.InodeRange
-	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.WasPreviousEvicted = m.WasPreviousEvicted
 	r.ActiveVersion = m.ActiveVersion
+	r.TenantRoot = m.TenantRoot
+	r.RangeGrant = m.RangeGrant.CloneVT()
+	if rhs := m.ClusterMap; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
+			r.ClusterMap = vtpb.CloneVT()
+		} else {
+			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
+		}
+	}
 	if rhs := m.UnfencedPredecessors; rhs != nil {
 		tmpContainer := make([]*metapb.SessionToken, len(rhs))
 		for k, v := range rhs {
@@ -211,10 +219,16 @@ func (m *RenewSessionResponse) CloneVT() *RenewSessionResponse {
 		return (*RenewSessionResponse)(nil)
 	}
 	r := new(RenewSessionResponse)
-	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.CollectionRound = m.CollectionRound
 	r.Position = m.Position.CloneVT()
 	r.ActiveVersion = m.ActiveVersion
+	if rhs := m.ClusterMap; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
+			r.ClusterMap = vtpb.CloneVT()
+		} else {
+			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -323,6 +337,7 @@ func (m *AllocateInodeRangeResponse) CloneVT() *AllocateInodeRangeResponse {
 	}
 	r := new(AllocateInodeRangeResponse)
 	r.InodeRange = m.InodeRange
+	r.RangeGrant = m.RangeGrant.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -595,6 +610,26 @@ func (m *OpenSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RangeGrant != nil {
+		size, err := m.RangeGrant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.TenantRoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TenantRoot))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.ActiveVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
 		i--
@@ -623,12 +658,24 @@ func (m *OpenSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.ClusterMap != nil {
-		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ClusterMap)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -911,12 +958,24 @@ func (m *RenewSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x11
 	}
 	if m.ClusterMap != nil {
-		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ClusterMap)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1189,6 +1248,18 @@ func (m *AllocateInodeRangeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RangeGrant != nil {
+		size, err := m.RangeGrant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.InodeRange != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeRange))
 		i--
@@ -1378,7 +1449,13 @@ func (m *OpenSessionResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeRange))
 	}
 	if m.ClusterMap != nil {
-		l = m.ClusterMap.SizeVT()
+		if size, ok := interface{}(m.ClusterMap).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ClusterMap)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WasPreviousEvicted {
@@ -1392,6 +1469,13 @@ func (m *OpenSessionResponse) SizeVT() (n int) {
 	}
 	if m.ActiveVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
+	}
+	if m.TenantRoot != 0 {
+		n += 10
+	}
+	if m.RangeGrant != nil {
+		l = m.RangeGrant.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1477,7 +1561,13 @@ func (m *RenewSessionResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ClusterMap != nil {
-		l = m.ClusterMap.SizeVT()
+		if size, ok := interface{}(m.ClusterMap).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ClusterMap)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CollectionRound != 0 {
@@ -1579,6 +1669,10 @@ func (m *AllocateInodeRangeResponse) SizeVT() (n int) {
 	_ = l
 	if m.InodeRange != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeRange))
+	}
+	if m.RangeGrant != nil {
+		l = m.RangeGrant.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2267,8 +2361,16 @@ func (m *OpenSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ClusterMap == nil {
 				m.ClusterMap = &clusterpb.ClusterMap{}
 			}
-			if err := m.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.ClusterMap).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ClusterMap); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -2344,6 +2446,52 @@ func (m *OpenSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantRoot", wireType)
+			}
+			m.TenantRoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TenantRoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeGrant", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RangeGrant == nil {
+				m.RangeGrant = &metapb.InodeRangeGrant{}
+			}
+			if err := m.RangeGrant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2933,8 +3081,16 @@ func (m *RenewSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ClusterMap == nil {
 				m.ClusterMap = &clusterpb.ClusterMap{}
 			}
-			if err := m.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.ClusterMap).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ClusterMap); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -3592,6 +3748,42 @@ func (m *AllocateInodeRangeResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) er
 					break
 				}
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeGrant", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RangeGrant == nil {
+				m.RangeGrant = &metapb.InodeRangeGrant{}
+			}
+			if err := m.RangeGrant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,7 @@ const (
 	Outcome_OUTCOME_LIMIT_REACHED     Outcome = 3
 	Outcome_OUTCOME_VERSION_CONFLICT  Outcome = 4
 	Outcome_OUTCOME_HISTORY_DISCARDED Outcome = 5
+	Outcome_OUTCOME_REFUSED           Outcome = 6
 )
 
 // Enum value maps for Outcome.
@@ -44,6 +45,7 @@ var (
 		3: "OUTCOME_LIMIT_REACHED",
 		4: "OUTCOME_VERSION_CONFLICT",
 		5: "OUTCOME_HISTORY_DISCARDED",
+		6: "OUTCOME_REFUSED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_DONE":              0,
@@ -52,6 +54,7 @@ var (
 		"OUTCOME_LIMIT_REACHED":     3,
 		"OUTCOME_VERSION_CONFLICT":  4,
 		"OUTCOME_HISTORY_DISCARDED": 5,
+		"OUTCOME_REFUSED":           6,
 	}
 )
 
@@ -160,7 +163,10 @@ type Command struct {
 	//	*Command_Renew
 	//	*Command_ActivateVersion
 	//	*Command_Snapshot
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	//	*Command_Access
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// Accompanies open between nodes, and is never logged: the replica moves it to OpenCommand.caller if the log's version allows.
+	Caller        *Caller `protobuf:"bytes,51,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +348,22 @@ func (x *Command) GetSnapshot() *SnapshotChange {
 	return nil
 }
 
+func (x *Command) GetAccess() *AccessChange {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Access); ok {
+			return x.Access
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -405,6 +427,10 @@ type Command_Snapshot struct {
 	Snapshot *SnapshotChange `protobuf:"bytes,40,opt,name=snapshot,proto3,oneof"`
 }
 
+type Command_Access struct {
+	Access *AccessChange `protobuf:"bytes,50,opt,name=access,proto3,oneof"`
+}
+
 func (*Command_InitializeTokenKey) isCommand_Kind() {}
 
 func (*Command_Open) isCommand_Kind() {}
@@ -433,6 +459,8 @@ func (*Command_ActivateVersion) isCommand_Kind() {}
 
 func (*Command_Snapshot) isCommand_Kind() {}
 
+func (*Command_Access) isCommand_Kind() {}
+
 // OpenCommand opens a session, unless the previous one still exists. That one is then ended.
 type OpenCommand struct {
 	state    protoimpl.MessageState  `protogen:"open.v1"`
@@ -442,7 +470,9 @@ type OpenCommand struct {
 	UnixTime int64                   `protobuf:"varint,4,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
 	Position *metapb.HistoryPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// Opens the session even if previous is not removed yet.
-	SkipsFence    bool `protobuf:"varint,10,opt,name=skips_fence,json=skipsFence,proto3" json:"skips_fence,omitempty"`
+	SkipsFence bool `protobuf:"varint,10,opt,name=skips_fence,json=skipsFence,proto3" json:"skips_fence,omitempty"`
+	// Since cluster version 4.
+	Caller        *Caller `protobuf:"bytes,50,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +547,13 @@ func (x *OpenCommand) GetSkipsFence() bool {
 		return x.SkipsFence
 	}
 	return false
+}
+
+func (x *OpenCommand) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 type ExpireCommand struct {
@@ -734,7 +771,13 @@ type CommandResult struct {
 	ClusterVersion uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	ActiveVersion  uint32 `protobuf:"varint,15,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	// The state after a SnapshotChange.
-	Snapshots     *SnapshotList `protobuf:"bytes,40,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots *SnapshotList `protobuf:"bytes,40,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// The state after an AccessChange. It also accompanies token_key.
+	Registry *AccessRegistry `protobuf:"bytes,50,opt,name=registry,proto3" json:"registry,omitempty"`
+	// The cause of OUTCOME_REFUSED.
+	Refusal string `protobuf:"bytes,51,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// After the opening of a tenant's session.
+	TenantRoot    uint64 `protobuf:"fixed64,52,opt,name=tenant_root,json=tenantRoot,proto3" json:"tenant_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +901,27 @@ func (x *CommandResult) GetSnapshots() *SnapshotList {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *CommandResult) GetRegistry() *AccessRegistry {
+	if x != nil {
+		return x.Registry
+	}
+	return nil
+}
+
+func (x *CommandResult) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *CommandResult) GetTenantRoot() uint64 {
+	if x != nil {
+		return x.TenantRoot
+	}
+	return 0
 }
 
 // Epoch is the commands of one Raft term. A restore makes terms and indexes repeat, but not the ID.
@@ -1215,7 +1279,7 @@ var File_internal_pb_controlpb_log_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\xb5\x06\n" +
+	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a\"internal/pb/controlpb/access.proto\x1a#internal/pb/controlpb/control.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\x99\a\n" +
 	"\aCommand\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12\x19\n" +
 	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x122\n" +
@@ -1235,8 +1299,10 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x06forget\x18\v \x01(\v2\x1b.kivo.control.ForgetCommandH\x00R\x06forget\x122\n" +
 	"\x05renew\x18\x14 \x01(\v2\x1a.kivo.control.RenewCommandH\x00R\x05renew\x12+\n" +
 	"\x10activate_version\x18\x15 \x01(\rH\x00R\x0factivateVersion\x12:\n" +
-	"\bsnapshot\x18( \x01(\v2\x1c.kivo.control.SnapshotChangeH\x00R\bsnapshotB\x06\n" +
-	"\x04kind\"\xeb\x01\n" +
+	"\bsnapshot\x18( \x01(\v2\x1c.kivo.control.SnapshotChangeH\x00R\bsnapshot\x124\n" +
+	"\x06access\x182 \x01(\v2\x1a.kivo.control.AccessChangeH\x00R\x06access\x12,\n" +
+	"\x06caller\x183 \x01(\v2\x14.kivo.control.CallerR\x06callerB\x06\n" +
+	"\x04kind\"\x99\x02\n" +
 	"\vOpenCommand\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x12\x1a\n" +
@@ -1245,7 +1311,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12\x1f\n" +
 	"\vskips_fence\x18\n" +
 	" \x01(\bR\n" +
-	"skipsFence\"?\n" +
+	"skipsFence\x12,\n" +
+	"\x06caller\x182 \x01(\v2\x14.kivo.control.CallerR\x06caller\"?\n" +
 	"\rExpireCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x04R\bsessions\"+\n" +
@@ -1256,7 +1323,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
 	"MoveTicket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xc6\x04\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xbb\x05\n" +
 	"\rCommandResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.kivo.control.OutcomeR\aoutcome\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12\x18\n" +
@@ -1271,7 +1338,11 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x15unfenced_predecessors\x18\r \x03(\x04R\x14unfencedPredecessors\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0eactive_version\x18\x0f \x01(\rR\ractiveVersion\x128\n" +
-	"\tsnapshots\x18( \x01(\v2\x1a.kivo.control.SnapshotListR\tsnapshots\"J\n" +
+	"\tsnapshots\x18( \x01(\v2\x1a.kivo.control.SnapshotListR\tsnapshots\x128\n" +
+	"\bregistry\x182 \x01(\v2\x1c.kivo.control.AccessRegistryR\bregistry\x12\x18\n" +
+	"\arefusal\x183 \x01(\tR\arefusal\x12\x1f\n" +
+	"\vtenant_root\x184 \x01(\x06R\n" +
+	"tenantRoot\"J\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -1299,14 +1370,15 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x11first_inode_range\x18\x04 \x01(\rR\x0ffirstInodeRange\x12.\n" +
 	"\x13retired_move_ticket\x18\x05 \x01(\x04R\x11retiredMoveTicket\"*\n" +
 	"\fRenewCommand\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x04R\bsessions*\xa3\x01\n" +
+	"\bsessions\x18\x01 \x03(\x04R\bsessions*\xb8\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_PENDING\x10\x01\x12\x19\n" +
 	"\x15OUTCOME_SESSION_ENDED\x10\x02\x12\x19\n" +
 	"\x15OUTCOME_LIMIT_REACHED\x10\x03\x12\x1c\n" +
 	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x1d\n" +
-	"\x19OUTCOME_HISTORY_DISCARDED\x10\x05*v\n" +
+	"\x19OUTCOME_HISTORY_DISCARDED\x10\x05\x12\x13\n" +
+	"\x0fOUTCOME_REFUSED\x10\x06*v\n" +
 	"\fSessionState\x12\x16\n" +
 	"\x12SESSION_STATE_LIVE\x10\x00\x12\x19\n" +
 	"\x15SESSION_STATE_EVICTED\x10\x01\x12\x19\n" +
@@ -1344,9 +1416,12 @@ var file_internal_pb_controlpb_log_proto_goTypes = []any{
 	(*RenewCommand)(nil),           // 13: kivo.control.RenewCommand
 	(*clusterpb.ClusterMap)(nil),   // 14: kivo.cluster.ClusterMap
 	(*SnapshotChange)(nil),         // 15: kivo.control.SnapshotChange
-	(*ClientIdentity)(nil),         // 16: kivo.control.ClientIdentity
-	(*metapb.HistoryPosition)(nil), // 17: kivo.meta.HistoryPosition
-	(*SnapshotList)(nil),           // 18: kivo.control.SnapshotList
+	(*AccessChange)(nil),           // 16: kivo.control.AccessChange
+	(*Caller)(nil),                 // 17: kivo.control.Caller
+	(*ClientIdentity)(nil),         // 18: kivo.control.ClientIdentity
+	(*metapb.HistoryPosition)(nil), // 19: kivo.meta.HistoryPosition
+	(*SnapshotList)(nil),           // 20: kivo.control.SnapshotList
+	(*AccessRegistry)(nil),         // 21: kivo.control.AccessRegistry
 }
 var file_internal_pb_controlpb_log_proto_depIdxs = []int32{
 	3,  // 0: kivo.control.Command.open:type_name -> kivo.control.OpenCommand
@@ -1358,22 +1433,26 @@ var file_internal_pb_controlpb_log_proto_depIdxs = []int32{
 	6,  // 6: kivo.control.Command.forget:type_name -> kivo.control.ForgetCommand
 	13, // 7: kivo.control.Command.renew:type_name -> kivo.control.RenewCommand
 	15, // 8: kivo.control.Command.snapshot:type_name -> kivo.control.SnapshotChange
-	16, // 9: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
-	17, // 10: kivo.control.OpenCommand.position:type_name -> kivo.meta.HistoryPosition
-	0,  // 11: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
-	17, // 12: kivo.control.CommandResult.position:type_name -> kivo.meta.HistoryPosition
-	10, // 13: kivo.control.CommandResult.history:type_name -> kivo.control.History
-	18, // 14: kivo.control.CommandResult.snapshots:type_name -> kivo.control.SnapshotList
-	9,  // 15: kivo.control.History.epochs:type_name -> kivo.control.Epoch
-	7,  // 16: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
-	9,  // 17: kivo.control.ControlState.epoch:type_name -> kivo.control.Epoch
-	1,  // 18: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
-	3,  // 19: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 9: kivo.control.Command.access:type_name -> kivo.control.AccessChange
+	17, // 10: kivo.control.Command.caller:type_name -> kivo.control.Caller
+	18, // 11: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
+	19, // 12: kivo.control.OpenCommand.position:type_name -> kivo.meta.HistoryPosition
+	17, // 13: kivo.control.OpenCommand.caller:type_name -> kivo.control.Caller
+	0,  // 14: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
+	19, // 15: kivo.control.CommandResult.position:type_name -> kivo.meta.HistoryPosition
+	10, // 16: kivo.control.CommandResult.history:type_name -> kivo.control.History
+	20, // 17: kivo.control.CommandResult.snapshots:type_name -> kivo.control.SnapshotList
+	21, // 18: kivo.control.CommandResult.registry:type_name -> kivo.control.AccessRegistry
+	9,  // 19: kivo.control.History.epochs:type_name -> kivo.control.Epoch
+	7,  // 20: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
+	9,  // 21: kivo.control.ControlState.epoch:type_name -> kivo.control.Epoch
+	1,  // 22: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
+	3,  // 23: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_log_proto_init() }
@@ -1381,6 +1460,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 	if File_internal_pb_controlpb_log_proto != nil {
 		return
 	}
+	file_internal_pb_controlpb_access_proto_init()
 	file_internal_pb_controlpb_control_proto_init()
 	file_internal_pb_controlpb_snapshot_proto_init()
 	file_internal_pb_controlpb_log_proto_msgTypes[0].OneofWrappers = []any{
@@ -1398,6 +1478,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 		(*Command_Renew)(nil),
 		(*Command_ActivateVersion)(nil),
 		(*Command_Snapshot)(nil),
+		(*Command_Access)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -474,7 +474,7 @@ var File_internal_pb_controlpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\n" +
-	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\xc3\x01\n" +
+	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a\"internal/pb/controlpb/access.proto\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\xc3\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\x126\n" +
@@ -502,7 +502,7 @@ const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\vNodeVersion\x12+\n" +
 	"\x11supported_version\x18\x01 \x01(\rR\x10supportedVersion\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion2\x88\x05\n" +
+	"mapVersion2\xda\x05\n" +
 	"\vControlPeer\x12=\n" +
 	"\aExecute\x12\x15.kivo.control.Command\x1a\x1b.kivo.control.CommandResult\x12M\n" +
 	"\rRenewSessions\x12\x1a.kivo.control.RenewalBatch\x1a .kivo.control.RenewalBatchResult\x12P\n" +
@@ -511,7 +511,8 @@ const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\fListSessions\x12!.kivo.control.ListSessionsRequest\x1a\".kivo.control.ListSessionsResponse\x12M\n" +
 	"\x0eListShardLocks\x12\x1a.kivo.control.ShardRequest\x1a\x1f.kivo.control.ListLocksResponse\x12M\n" +
 	"\x0eGetNodeVersion\x12 .kivo.control.NodeVersionRequest\x1a\x19.kivo.control.NodeVersion\x12U\n" +
-	"\x0fAttemptSnapshot\x12#.kivo.control.CreateSnapshotRequest\x1a\x1d.kivo.control.SnapshotAttemptB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
+	"\x0fAttemptSnapshot\x12#.kivo.control.CreateSnapshotRequest\x1a\x1d.kivo.control.SnapshotAttempt\x12P\n" +
+	"\x11GetAccessRegistry\x12\x1d.kivo.control.RegistryRequest\x1a\x1c.kivo.control.AccessRegistryB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
 
 var (
 	file_internal_pb_controlpb_peer_proto_rawDescOnce sync.Once
@@ -543,11 +544,13 @@ var file_internal_pb_controlpb_peer_proto_goTypes = []any{
 	(*CandidateRequest)(nil),       // 13: kivo.control.CandidateRequest
 	(*ListSessionsRequest)(nil),    // 14: kivo.control.ListSessionsRequest
 	(*CreateSnapshotRequest)(nil),  // 15: kivo.control.CreateSnapshotRequest
-	(*CommandResult)(nil),          // 16: kivo.control.CommandResult
-	(*CandidatePage)(nil),          // 17: kivo.control.CandidatePage
-	(*ListSessionsResponse)(nil),   // 18: kivo.control.ListSessionsResponse
-	(*ListLocksResponse)(nil),      // 19: kivo.control.ListLocksResponse
-	(*SnapshotAttempt)(nil),        // 20: kivo.control.SnapshotAttempt
+	(*RegistryRequest)(nil),        // 16: kivo.control.RegistryRequest
+	(*CommandResult)(nil),          // 17: kivo.control.CommandResult
+	(*CandidatePage)(nil),          // 18: kivo.control.CandidatePage
+	(*ListSessionsResponse)(nil),   // 19: kivo.control.ListSessionsResponse
+	(*ListLocksResponse)(nil),      // 20: kivo.control.ListLocksResponse
+	(*SnapshotAttempt)(nil),        // 21: kivo.control.SnapshotAttempt
+	(*AccessRegistry)(nil),         // 22: kivo.control.AccessRegistry
 }
 var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	9,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
@@ -564,16 +567,18 @@ var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	4,  // 11: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
 	7,  // 12: kivo.control.ControlPeer.GetNodeVersion:input_type -> kivo.control.NodeVersionRequest
 	15, // 13: kivo.control.ControlPeer.AttemptSnapshot:input_type -> kivo.control.CreateSnapshotRequest
-	16, // 14: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
-	3,  // 15: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
-	6,  // 16: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
-	17, // 17: kivo.control.ControlPeer.ListCandidates:output_type -> kivo.control.CandidatePage
-	18, // 18: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	19, // 19: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
-	8,  // 20: kivo.control.ControlPeer.GetNodeVersion:output_type -> kivo.control.NodeVersion
-	20, // 21: kivo.control.ControlPeer.AttemptSnapshot:output_type -> kivo.control.SnapshotAttempt
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
+	16, // 14: kivo.control.ControlPeer.GetAccessRegistry:input_type -> kivo.control.RegistryRequest
+	17, // 15: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
+	3,  // 16: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
+	6,  // 17: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
+	18, // 18: kivo.control.ControlPeer.ListCandidates:output_type -> kivo.control.CandidatePage
+	19, // 19: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	20, // 20: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
+	8,  // 21: kivo.control.ControlPeer.GetNodeVersion:output_type -> kivo.control.NodeVersion
+	21, // 22: kivo.control.ControlPeer.AttemptSnapshot:output_type -> kivo.control.SnapshotAttempt
+	22, // 23: kivo.control.ControlPeer.GetAccessRegistry:output_type -> kivo.control.AccessRegistry
+	15, // [15:24] is the sub-list for method output_type
+	6,  // [6:15] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -584,6 +589,7 @@ func file_internal_pb_controlpb_peer_proto_init() {
 	if File_internal_pb_controlpb_peer_proto != nil {
 		return
 	}
+	file_internal_pb_controlpb_access_proto_init()
 	file_internal_pb_controlpb_admin_proto_init()
 	file_internal_pb_controlpb_control_proto_init()
 	file_internal_pb_controlpb_log_proto_init()

@@ -27,6 +27,7 @@ const (
 	ControlPeer_ListShardLocks_FullMethodName    = "/kivo.control.ControlPeer/ListShardLocks"
 	ControlPeer_GetNodeVersion_FullMethodName    = "/kivo.control.ControlPeer/GetNodeVersion"
 	ControlPeer_AttemptSnapshot_FullMethodName   = "/kivo.control.ControlPeer/AttemptSnapshot"
+	ControlPeer_GetAccessRegistry_FullMethodName = "/kivo.control.ControlPeer/GetAccessRegistry"
 )
 
 // ControlPeerClient is the client API for ControlPeer service.
@@ -47,6 +48,8 @@ type ControlPeerClient interface {
 	GetNodeVersion(ctx context.Context, in *NodeVersionRequest, opts ...grpc.CallOption) (*NodeVersion, error)
 	// Makes one attempt, or joins the attempt with the request's nonce. Needs cluster version 4.
 	AttemptSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*SnapshotAttempt, error)
+	// Any control replica that knows a leader answers from its own state, which may lag.
+	GetAccessRegistry(ctx context.Context, in *RegistryRequest, opts ...grpc.CallOption) (*AccessRegistry, error)
 }
 
 type controlPeerClient struct {
@@ -137,6 +140,16 @@ func (c *controlPeerClient) AttemptSnapshot(ctx context.Context, in *CreateSnaps
 	return out, nil
 }
 
+func (c *controlPeerClient) GetAccessRegistry(ctx context.Context, in *RegistryRequest, opts ...grpc.CallOption) (*AccessRegistry, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AccessRegistry)
+	err := c.cc.Invoke(ctx, ControlPeer_GetAccessRegistry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlPeerServer is the server API for ControlPeer service.
 // All implementations must embed UnimplementedControlPeerServer
 // for forward compatibility.
@@ -155,6 +168,8 @@ type ControlPeerServer interface {
 	GetNodeVersion(context.Context, *NodeVersionRequest) (*NodeVersion, error)
 	// Makes one attempt, or joins the attempt with the request's nonce. Needs cluster version 4.
 	AttemptSnapshot(context.Context, *CreateSnapshotRequest) (*SnapshotAttempt, error)
+	// Any control replica that knows a leader answers from its own state, which may lag.
+	GetAccessRegistry(context.Context, *RegistryRequest) (*AccessRegistry, error)
 	mustEmbedUnimplementedControlPeerServer()
 }
 
@@ -188,6 +203,9 @@ func (UnimplementedControlPeerServer) GetNodeVersion(context.Context, *NodeVersi
 }
 func (UnimplementedControlPeerServer) AttemptSnapshot(context.Context, *CreateSnapshotRequest) (*SnapshotAttempt, error) {
 	return nil, status.Error(codes.Unimplemented, "method AttemptSnapshot not implemented")
+}
+func (UnimplementedControlPeerServer) GetAccessRegistry(context.Context, *RegistryRequest) (*AccessRegistry, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetAccessRegistry not implemented")
 }
 func (UnimplementedControlPeerServer) mustEmbedUnimplementedControlPeerServer() {}
 func (UnimplementedControlPeerServer) testEmbeddedByValue()                     {}
@@ -354,6 +372,24 @@ func _ControlPeer_AttemptSnapshot_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControlPeer_GetAccessRegistry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RegistryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlPeerServer).GetAccessRegistry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlPeer_GetAccessRegistry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlPeerServer).GetAccessRegistry(ctx, req.(*RegistryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControlPeer_ServiceDesc is the grpc.ServiceDesc for ControlPeer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -392,6 +428,10 @@ var ControlPeer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AttemptSnapshot",
 			Handler:    _ControlPeer_AttemptSnapshot_Handler,
+		},
+		{
+			MethodName: "GetAccessRegistry",
+			Handler:    _ControlPeer_GetAccessRegistry_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

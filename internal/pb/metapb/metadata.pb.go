@@ -89,7 +89,9 @@ type ClientFrame struct {
 	AcknowledgedInvalidations []uint64   `protobuf:"varint,3,rep,packed,name=acknowledged_invalidations,json=acknowledgedInvalidations,proto3" json:"acknowledged_invalidations,omitempty"`
 	Heartbeat                 *Heartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The client's own region, sent with attach. Without it, the node assumes its own.
-	Region        *uint32 `protobuf:"varint,5,opt,name=region,proto3,oneof" json:"region,omitempty"`
+	Region *uint32 `protobuf:"varint,5,opt,name=region,proto3,oneof" json:"region,omitempty"`
+	// The session of a tenant sends each grant once per stream, no later than its first use.
+	RangeGrants   []*InodeRangeGrant `protobuf:"bytes,50,rep,name=range_grants,json=rangeGrants,proto3" json:"range_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *ClientFrame) GetRegion() uint32 {
 		return *x.Region
 	}
 	return 0
+}
+
+func (x *ClientFrame) GetRangeGrants() []*InodeRangeGrant {
+	if x != nil {
+		return x.RangeGrants
+	}
+	return nil
 }
 
 type ServerFrame struct {
@@ -496,7 +505,9 @@ type SessionToken struct {
 	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Secret  []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
 	// The latest position that the client has seen. A node does not serve a client of another history.
-	Position      *HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	Position *HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// For the session of a tenant: the ChunkReference.ticket of every chunk that it uploads.
+	ChunkTicket   uint64 `protobuf:"fixed64,50,opt,name=chunk_ticket,json=chunkTicket,proto3" json:"chunk_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +561,13 @@ func (x *SessionToken) GetPosition() *HistoryPosition {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *SessionToken) GetChunkTicket() uint64 {
+	if x != nil {
+		return x.ChunkTicket
+	}
+	return 0
 }
 
 // HistoryPosition names a committed command of the control log. No other history of the volume has the same position.
@@ -1254,8 +1272,10 @@ type Operation struct {
 	// For a create that a replica has accepted: the applied index of the state in which it found the name absent.
 	// Apply fails it with ECANCELED if the name may have been removed since. Cluster version 4 sets it.
 	AcceptanceIndex uint64 `protobuf:"varint,10,opt,name=acceptance_index,json=acceptanceIndex,proto3" json:"acceptance_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the node from the stream's certificate: the only label that the operands may have, or 0 for any. Needs cluster version 4.
+	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -1344,6 +1364,13 @@ func (x *Operation) GetLock() *LockOperation {
 func (x *Operation) GetAcceptanceIndex() uint64 {
 	if x != nil {
 		return x.AcceptanceIndex
+	}
+	return 0
+}
+
+func (x *Operation) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
 	}
 	return 0
 }
@@ -1760,7 +1787,9 @@ func (x *GetXattrs) GetInode() uint64 {
 
 // GetUsage yields the shard's counters as the replica has them. They may lag.
 type GetUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the response has this tenant's row. The node sets it for the certificate of a tenant.
+	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1793,6 +1822,13 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
 	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetUsage) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
 }
 
 // Revalidate asks for new grants on cached facts, at most 65536 in all.
@@ -1946,7 +1982,11 @@ type Response struct {
 	IsDifference bool        `protobuf:"varint,18,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
 	WriteLease   *WriteLease `protobuf:"bytes,20,opt,name=write_lease,json=writeLease,proto3" json:"write_lease,omitempty"`
 	// With STATUS_OK: the last entry that the replica has applied.
-	Position      *ShardPosition `protobuf:"bytes,30,opt,name=position,proto3" json:"position,omitempty"`
+	Position *ShardPosition `protobuf:"bytes,30,opt,name=position,proto3" json:"position,omitempty"`
+	// After GetUsage with a tenant that exists.
+	TenantRow *TenantRow `protobuf:"bytes,50,opt,name=tenant_row,json=tenantRow,proto3" json:"tenant_row,omitempty"`
+	// After a Write of a file that has a quota.
+	Allowance     *WriteAllowance `protobuf:"bytes,51,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2096,6 +2136,20 @@ func (x *Response) GetWriteLease() *WriteLease {
 func (x *Response) GetPosition() *ShardPosition {
 	if x != nil {
 		return x.Position
+	}
+	return nil
+}
+
+func (x *Response) GetTenantRow() *TenantRow {
+	if x != nil {
+		return x.TenantRow
+	}
+	return nil
+}
+
+func (x *Response) GetAllowance() *WriteAllowance {
+	if x != nil {
+		return x.Allowance
 	}
 	return nil
 }
@@ -2271,13 +2325,14 @@ var File_internal_pb_metapb_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\x89\x02\n" +
+	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\xc8\x02\n" +
 	"\vClientFrame\x12/\n" +
 	"\x06attach\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x06attach\x12.\n" +
 	"\brequests\x18\x02 \x03(\v2\x12.kivo.meta.RequestR\brequests\x12=\n" +
 	"\x1aacknowledged_invalidations\x18\x03 \x03(\x04R\x19acknowledgedInvalidations\x122\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x14.kivo.meta.HeartbeatR\theartbeat\x12\x1b\n" +
-	"\x06region\x18\x05 \x01(\rH\x00R\x06region\x88\x01\x01B\t\n" +
+	"\x06region\x18\x05 \x01(\rH\x00R\x06region\x88\x01\x01\x12=\n" +
+	"\frange_grants\x182 \x03(\v2\x1a.kivo.meta.InodeRangeGrantR\vrangeGrantsB\t\n" +
 	"\a_region\"C\n" +
 	"\vServerFrame\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.kivo.meta.ServerMessageR\bmessages\"\xb6\x03\n" +
@@ -2308,11 +2363,12 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\v2\x15.kivo.meta.AttributesR\n" +
-	"attributes\"x\n" +
+	"attributes\"\x9b\x01\n" +
 	"\fSessionToken\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x126\n" +
-	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"=\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12!\n" +
+	"\fchunk_ticket\x182 \x01(\x06R\vchunkTicket\"=\n" +
 	"\x0fHistoryPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"O\n" +
@@ -2365,7 +2421,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"revalidate\x122\n" +
 	"\tget_usage\x18\v \x01(\v2\x13.kivo.meta.GetUsageH\x00R\bgetUsage\x12N\n" +
 	"\x13acquire_write_lease\x18\x0f \x01(\v2\x1c.kivo.meta.AcquireWriteLeaseH\x00R\x11acquireWriteLeaseB\x06\n" +
-	"\x04kind\"\xaa\x02\n" +
+	"\x04kind\"\xc2\x02\n" +
 	"\tOperation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -2374,7 +2430,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\tnamespace\x18\x05 \x01(\v2\x1d.kivo.meta.NamespaceOperationH\x00R\tnamespace\x12.\n" +
 	"\x04lock\x18\x06 \x01(\v2\x18.kivo.meta.LockOperationH\x00R\x04lock\x12)\n" +
 	"\x10acceptance_index\x18\n" +
-	" \x01(\x04R\x0facceptanceIndexB\x06\n" +
+	" \x01(\x04R\x0facceptanceIndex\x12\x16\n" +
+	"\x06tenant\x182 \x01(\x06R\x06tenantB\x06\n" +
 	"\x04kind\"\x8c\x01\n" +
 	"\x0fOperationResult\x128\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1a.kivo.meta.NamespaceResultR\tnamespace\x12)\n" +
@@ -2407,9 +2464,9 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"!\n" +
 	"\tGetXattrs\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\n" +
-	"\n" +
-	"\bGetUsage\"\x84\x01\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\"\n" +
+	"\bGetUsage\x12\x16\n" +
+	"\x06tenant\x182 \x01(\x06R\x06tenant\"\x84\x01\n" +
 	"\n" +
 	"Revalidate\x12*\n" +
 	"\x05names\x18\x01 \x03(\v2\x14.kivo.meta.NameStateR\x05names\x12/\n" +
@@ -2418,7 +2475,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xa2\x05\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\x90\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -2439,7 +2496,10 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\ris_difference\x18\x12 \x01(\bR\fisDifference\x126\n" +
 	"\vwrite_lease\x18\x14 \x01(\v2\x15.kivo.meta.WriteLeaseR\n" +
 	"writeLease\x124\n" +
-	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\"\xa3\x01\n" +
+	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\x123\n" +
+	"\n" +
+	"tenant_row\x182 \x01(\v2\x14.kivo.meta.TenantRowR\ttenantRow\x127\n" +
+	"\tallowance\x183 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowance\"\xa3\x01\n" +
 	"\tNameState\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12\x1b\n" +
@@ -2509,71 +2569,77 @@ var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(*Response)(nil),           // 25: kivo.meta.Response
 	(*NameState)(nil),          // 26: kivo.meta.NameState
 	(*InodeState)(nil),         // 27: kivo.meta.InodeState
-	(*LockEvent)(nil),          // 28: kivo.meta.LockEvent
-	(*WriteRecall)(nil),        // 29: kivo.meta.WriteRecall
-	(*WriteLease)(nil),         // 30: kivo.meta.WriteLease
-	(*Attributes)(nil),         // 31: kivo.meta.Attributes
-	(*AcquireWriteLease)(nil),  // 32: kivo.meta.AcquireWriteLease
-	(*NamespaceOperation)(nil), // 33: kivo.meta.NamespaceOperation
-	(*LockOperation)(nil),      // 34: kivo.meta.LockOperation
-	(*NamespaceResult)(nil),    // 35: kivo.meta.NamespaceResult
-	(*LockResult)(nil),         // 36: kivo.meta.LockResult
-	(*Xattr)(nil),              // 37: kivo.meta.Xattr
-	(*Usage)(nil),              // 38: kivo.meta.Usage
-	(*DirectoryEntry)(nil),     // 39: kivo.meta.DirectoryEntry
-	(*Extent)(nil),             // 40: kivo.meta.Extent
+	(*InodeRangeGrant)(nil),    // 28: kivo.meta.InodeRangeGrant
+	(*LockEvent)(nil),          // 29: kivo.meta.LockEvent
+	(*WriteRecall)(nil),        // 30: kivo.meta.WriteRecall
+	(*WriteLease)(nil),         // 31: kivo.meta.WriteLease
+	(*Attributes)(nil),         // 32: kivo.meta.Attributes
+	(*AcquireWriteLease)(nil),  // 33: kivo.meta.AcquireWriteLease
+	(*NamespaceOperation)(nil), // 34: kivo.meta.NamespaceOperation
+	(*LockOperation)(nil),      // 35: kivo.meta.LockOperation
+	(*NamespaceResult)(nil),    // 36: kivo.meta.NamespaceResult
+	(*LockResult)(nil),         // 37: kivo.meta.LockResult
+	(*Xattr)(nil),              // 38: kivo.meta.Xattr
+	(*Usage)(nil),              // 39: kivo.meta.Usage
+	(*TenantRow)(nil),          // 40: kivo.meta.TenantRow
+	(*WriteAllowance)(nil),     // 41: kivo.meta.WriteAllowance
+	(*DirectoryEntry)(nil),     // 42: kivo.meta.DirectoryEntry
+	(*Extent)(nil),             // 43: kivo.meta.Extent
 }
 var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	6,  // 0: kivo.meta.ClientFrame.attach:type_name -> kivo.meta.SessionToken
 	14, // 1: kivo.meta.ClientFrame.requests:type_name -> kivo.meta.Request
 	9,  // 2: kivo.meta.ClientFrame.heartbeat:type_name -> kivo.meta.Heartbeat
-	3,  // 3: kivo.meta.ServerFrame.messages:type_name -> kivo.meta.ServerMessage
-	25, // 4: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
-	13, // 5: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
-	10, // 6: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
-	28, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
-	29, // 8: kivo.meta.ServerMessage.write_recall:type_name -> kivo.meta.WriteRecall
-	4,  // 9: kivo.meta.ServerMessage.first_lease:type_name -> kivo.meta.FirstLease
-	5,  // 10: kivo.meta.ServerMessage.acceptance:type_name -> kivo.meta.Acceptance
-	30, // 11: kivo.meta.FirstLease.write_lease:type_name -> kivo.meta.WriteLease
-	31, // 12: kivo.meta.Acceptance.attributes:type_name -> kivo.meta.Attributes
-	7,  // 13: kivo.meta.SessionToken.position:type_name -> kivo.meta.HistoryPosition
-	11, // 14: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
-	12, // 15: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
-	8,  // 16: kivo.meta.Request.position:type_name -> kivo.meta.ShardPosition
-	15, // 17: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
-	17, // 18: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
-	18, // 19: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
-	19, // 20: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
-	20, // 21: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
-	21, // 22: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
-	23, // 23: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
-	22, // 24: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
-	32, // 25: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
-	33, // 26: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
-	34, // 27: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
-	35, // 28: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
-	36, // 29: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
-	26, // 30: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
-	24, // 31: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
-	0,  // 32: kivo.meta.Response.status:type_name -> kivo.meta.Status
-	26, // 33: kivo.meta.Response.names:type_name -> kivo.meta.NameState
-	27, // 34: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
-	16, // 35: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
-	37, // 36: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
-	38, // 37: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
-	30, // 38: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
-	8,  // 39: kivo.meta.Response.position:type_name -> kivo.meta.ShardPosition
-	39, // 40: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
-	31, // 41: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
-	40, // 42: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
-	1,  // 43: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
-	2,  // 44: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
-	44, // [44:45] is the sub-list for method output_type
-	43, // [43:44] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	28, // 3: kivo.meta.ClientFrame.range_grants:type_name -> kivo.meta.InodeRangeGrant
+	3,  // 4: kivo.meta.ServerFrame.messages:type_name -> kivo.meta.ServerMessage
+	25, // 5: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
+	13, // 6: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
+	10, // 7: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
+	29, // 8: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
+	30, // 9: kivo.meta.ServerMessage.write_recall:type_name -> kivo.meta.WriteRecall
+	4,  // 10: kivo.meta.ServerMessage.first_lease:type_name -> kivo.meta.FirstLease
+	5,  // 11: kivo.meta.ServerMessage.acceptance:type_name -> kivo.meta.Acceptance
+	31, // 12: kivo.meta.FirstLease.write_lease:type_name -> kivo.meta.WriteLease
+	32, // 13: kivo.meta.Acceptance.attributes:type_name -> kivo.meta.Attributes
+	7,  // 14: kivo.meta.SessionToken.position:type_name -> kivo.meta.HistoryPosition
+	11, // 15: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
+	12, // 16: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
+	8,  // 17: kivo.meta.Request.position:type_name -> kivo.meta.ShardPosition
+	15, // 18: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
+	17, // 19: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
+	18, // 20: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
+	19, // 21: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
+	20, // 22: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
+	21, // 23: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
+	23, // 24: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
+	22, // 25: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
+	33, // 26: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
+	34, // 27: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
+	35, // 28: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
+	36, // 29: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
+	37, // 30: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
+	26, // 31: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
+	24, // 32: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
+	0,  // 33: kivo.meta.Response.status:type_name -> kivo.meta.Status
+	26, // 34: kivo.meta.Response.names:type_name -> kivo.meta.NameState
+	27, // 35: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
+	16, // 36: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
+	38, // 37: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
+	39, // 38: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
+	31, // 39: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
+	8,  // 40: kivo.meta.Response.position:type_name -> kivo.meta.ShardPosition
+	40, // 41: kivo.meta.Response.tenant_row:type_name -> kivo.meta.TenantRow
+	41, // 42: kivo.meta.Response.allowance:type_name -> kivo.meta.WriteAllowance
+	42, // 43: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
+	32, // 44: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
+	43, // 45: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
+	1,  // 46: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
+	2,  // 47: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
+	47, // [47:48] is the sub-list for method output_type
+	46, // [46:47] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_metadata_proto_init() }
@@ -2583,6 +2649,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 	}
 	file_internal_pb_metapb_lock_proto_init()
 	file_internal_pb_metapb_namespace_proto_init()
+	file_internal_pb_metapb_tenant_proto_init()
 	file_internal_pb_metapb_write_lease_proto_init()
 	file_internal_pb_metapb_metadata_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_pb_metapb_metadata_proto_msgTypes[2].OneofWrappers = []any{

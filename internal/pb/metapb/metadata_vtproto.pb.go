@@ -43,6 +43,13 @@ func (m *ClientFrame) CloneVT() *ClientFrame {
 		tmpVal := *rhs
 		r.Region = &tmpVal
 	}
+	if rhs := m.RangeGrants; rhs != nil {
+		tmpContainer := make([]*InodeRangeGrant, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RangeGrants = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -204,6 +211,7 @@ func (m *SessionToken) CloneVT() *SessionToken {
 	r := new(SessionToken)
 	r.Session = m.Session
 	r.Position = m.Position.CloneVT()
+	r.ChunkTicket = m.ChunkTicket
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -485,6 +493,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.LowWatermark = m.LowWatermark
 	r.Predecessor = m.Predecessor
 	r.AcceptanceIndex = m.AcceptanceIndex
+	r.Tenant = m.Tenant
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isOperation_Kind }).CloneVT()
 	}
@@ -646,6 +655,7 @@ func (m *GetUsage) CloneVT() *GetUsage {
 		return (*GetUsage)(nil)
 	}
 	r := new(GetUsage)
+	r.Tenant = m.Tenant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -725,6 +735,8 @@ func (m *Response) CloneVT() *Response {
 	r.IsDifference = m.IsDifference
 	r.WriteLease = m.WriteLease.CloneVT()
 	r.Position = m.Position.CloneVT()
+	r.TenantRow = m.TenantRow.CloneVT()
+	r.Allowance = m.Allowance.CloneVT()
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]*NameState, len(rhs))
 		for k, v := range rhs {
@@ -840,6 +852,20 @@ func (m *ClientFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RangeGrants) > 0 {
+		for iNdEx := len(m.RangeGrants) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RangeGrants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.Region != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Region))
@@ -1284,6 +1310,14 @@ func (m *SessionToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChunkTicket != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChunkTicket))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.Position != nil {
 		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
@@ -2029,6 +2063,14 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Tenant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tenant))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.AcceptanceIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptanceIndex))
 		i--
@@ -2480,6 +2522,14 @@ func (m *GetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tenant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tenant))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2628,6 +2678,30 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Allowance != nil {
+		size, err := m.Allowance.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.TenantRow != nil {
+		size, err := m.TenantRow.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.Position != nil {
 		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
@@ -2978,6 +3052,12 @@ func (m *ClientFrame) SizeVT() (n int) {
 	if m.Region != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Region))
 	}
+	if len(m.RangeGrants) > 0 {
+		for _, e := range m.RangeGrants {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3165,6 +3245,9 @@ func (m *SessionToken) SizeVT() (n int) {
 	if m.Position != nil {
 		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChunkTicket != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3492,6 +3575,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.AcceptanceIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptanceIndex))
 	}
+	if m.Tenant != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3654,6 +3740,9 @@ func (m *GetUsage) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Tenant != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3771,6 +3860,14 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Position != nil {
 		l = m.Position.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TenantRow != nil {
+		l = m.TenantRow.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Allowance != nil {
+		l = m.Allowance.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4074,6 +4171,40 @@ func (m *ClientFrame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Region = &v
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeGrants", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RangeGrants = append(m.RangeGrants, &InodeRangeGrant{})
+			if err := m.RangeGrants[len(m.RangeGrants)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4927,6 +5058,16 @@ func (m *SessionToken) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChunkTicket", wireType)
+			}
+			m.ChunkTicket = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChunkTicket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6559,6 +6700,16 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			m.Tenant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7377,6 +7528,16 @@ func (m *GetUsage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			return fmt.Errorf("proto: GetUsage: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			m.Tenant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8189,6 +8350,78 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Position = &ShardPosition{}
 			}
 			if err := m.Position.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantRow", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TenantRow == nil {
+				m.TenantRow = &TenantRow{}
+			}
+			if err := m.TenantRow.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Allowance", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Allowance == nil {
+				m.Allowance = &WriteAllowance{}
+			}
+			if err := m.Allowance.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -283,7 +283,9 @@ type Attributes struct {
 	// The shard of a directory's first subdirectories, while spread_level_count is not 0.
 	GroupShard uint32 `protobuf:"varint,18,opt,name=group_shard,json=groupShard,proto3" json:"group_shard,omitempty"`
 	// Set for good once the file has been appended to, shortened, or extended by a later writer. Needs cluster version 4.
-	IsResized     bool `protobuf:"varint,19,opt,name=is_resized,json=isResized,proto3" json:"is_resized,omitempty"`
+	IsResized bool `protobuf:"varint,19,opt,name=is_resized,json=isResized,proto3" json:"is_resized,omitempty"`
+	// The label: a tenant's ID, or 0. A new inode has that of its directory. The label of a deleted tenant counts as 0.
+	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +453,13 @@ func (x *Attributes) GetIsResized() bool {
 	return false
 }
 
+func (x *Attributes) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
 type Timestamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Seconds       int64                  `protobuf:"zigzag64,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
@@ -513,7 +522,9 @@ type ChunkReference struct {
 	Size           uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum       uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The inode number that the uploader named. The chunk is referenced only in this inode's shard.
-	Inode         uint64 `protobuf:"fixed64,6,opt,name=inode,proto3" json:"inode,omitempty"`
+	Inode uint64 `protobuf:"fixed64,6,opt,name=inode,proto3" json:"inode,omitempty"`
+	// Lets the certificate of one tenant read the chunk. It is no part of the chunk's identity.
+	Ticket        uint64 `protobuf:"fixed64,50,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +597,13 @@ func (x *ChunkReference) GetChecksum() uint64 {
 func (x *ChunkReference) GetInode() uint64 {
 	if x != nil {
 		return x.Inode
+	}
+	return 0
+}
+
+func (x *ChunkReference) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
 	}
 	return 0
 }
@@ -819,6 +837,7 @@ type NamespaceOperation struct {
 	//	*NamespaceOperation_Batch
 	//	*NamespaceOperation_NoSpace
 	//	*NamespaceOperation_KeepAlive
+	//	*NamespaceOperation_Refusal
 	Kind          isNamespaceOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -933,6 +952,15 @@ func (x *NamespaceOperation) GetKeepAlive() *KeepAlive {
 	return nil
 }
 
+func (x *NamespaceOperation) GetRefusal() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*NamespaceOperation_Refusal); ok {
+			return x.Refusal
+		}
+	}
+	return 0
+}
+
 type isNamespaceOperation_Kind interface {
 	isNamespaceOperation_Kind()
 }
@@ -969,6 +997,12 @@ type NamespaceOperation_KeepAlive struct {
 	KeepAlive *KeepAlive `protobuf:"bytes,30,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
 }
 
+type NamespaceOperation_Refusal struct {
+	// Fails with this errno. A node substitutes it for a tenant's transaction whose remote inode it cannot verify.
+	// Needs cluster version 4.
+	Refusal uint32 `protobuf:"varint,50,opt,name=refusal,proto3,oneof"`
+}
+
 func (*NamespaceOperation_Write) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_ConfirmUpload) isNamespaceOperation_Kind() {}
@@ -984,6 +1018,8 @@ func (*NamespaceOperation_Batch) isNamespaceOperation_Kind() {}
 func (*NamespaceOperation_NoSpace) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_KeepAlive) isNamespaceOperation_Kind() {}
+
+func (*NamespaceOperation_Refusal) isNamespaceOperation_Kind() {}
 
 // KeepAlive restarts the time after which recovery decides the session's intents with these numbers.
 type KeepAlive struct {
@@ -2017,7 +2053,10 @@ type Transaction struct {
 	// and yields them as NamespaceResult.entries. Until its Resolution, only a transaction that names it can use them.
 	IsReservation bool `protobuf:"varint,31,opt,name=is_reservation,json=isReservation,proto3" json:"is_reservation,omitempty"`
 	// The number of the session's reservation under which the transaction was planned, or 0.
-	Reservation   uint64 `protobuf:"varint,32,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Reservation uint64 `protobuf:"varint,32,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// The label of the directories that change, and of the inodes that get an entry. Each participant checks its own inodes.
+	// Needs cluster version 4.
+	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2125,6 +2164,13 @@ func (x *Transaction) GetIsReservation() bool {
 func (x *Transaction) GetReservation() uint64 {
 	if x != nil {
 		return x.Reservation
+	}
+	return 0
+}
+
+func (x *Transaction) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
 	}
 	return 0
 }
@@ -2589,7 +2635,8 @@ type NamespaceResult struct {
 	// 0 stands for any further ones. Needs cluster version 4.
 	WriterSessions []uint64 `protobuf:"varint,8,rep,packed,name=writer_sessions,json=writerSessions,proto3" json:"writer_sessions,omitempty"`
 	// A prepare has failed with EAGAIN because of a reservation. The client queues behind it with one of its own.
-	IsNameReserved bool `protobuf:"varint,30,opt,name=is_name_reserved,json=isNameReserved,proto3" json:"is_name_reserved,omitempty"`
+	IsNameReserved bool            `protobuf:"varint,30,opt,name=is_name_reserved,json=isNameReserved,proto3" json:"is_name_reserved,omitempty"`
+	TenantConflict *TenantConflict `protobuf:"bytes,50,opt,name=tenant_conflict,json=tenantConflict,proto3" json:"tenant_conflict,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2685,6 +2732,13 @@ func (x *NamespaceResult) GetIsNameReserved() bool {
 		return x.IsNameReserved
 	}
 	return false
+}
+
+func (x *NamespaceResult) GetTenantConflict() *TenantConflict {
+	if x != nil {
+		return x.TenantConflict
+	}
+	return nil
 }
 
 type DescribeResponse struct {
@@ -3636,7 +3690,9 @@ type InodeRecord struct {
 	// Create.continues_name. Needs cluster version 4.
 	ContinuesName bool `protobuf:"varint,24,opt,name=continues_name,json=continuesName,proto3" json:"continues_name,omitempty"`
 	// The epoch in which the shard stored this row, or 0 if it kept no snapshot then.
-	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The bytes that TenantRow.byte_count includes for this inode.
+	ChargedSize   uint64 `protobuf:"varint,50,opt,name=charged_size,json=chargedSize,proto3" json:"charged_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3814,6 +3870,13 @@ func (x *InodeRecord) GetContinuesName() bool {
 func (x *InodeRecord) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetChargedSize() uint64 {
+	if x != nil {
+		return x.ChargedSize
 	}
 	return 0
 }
@@ -4494,7 +4557,7 @@ var File_internal_pb_metapb_namespace_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\x1a$internal/pb/metapb/write_lease.proto\"\x82\x05\n" +
+	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\x9a\x05\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
@@ -4523,17 +4586,19 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vgroup_shard\x18\x12 \x01(\rR\n" +
 	"groupShard\x12\x1d\n" +
 	"\n" +
-	"is_resized\x18\x13 \x01(\bR\tisResized\"G\n" +
+	"is_resized\x18\x13 \x01(\bR\tisResized\x12\x16\n" +
+	"\x06tenant\x182 \x01(\x06R\x06tenant\"G\n" +
 	"\tTimestamp\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x12R\aseconds\x12 \n" +
-	"\vnanoseconds\x18\x02 \x01(\rR\vnanoseconds\"\xb3\x01\n" +
+	"\vnanoseconds\x18\x02 \x01(\rR\vnanoseconds\"\xcb\x01\n" +
 	"\x0eChunkReference\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12'\n" +
 	"\x0fplacement_group\x18\x03 \x01(\rR\x0eplacementGroup\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\rR\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x14\n" +
-	"\x05inode\x18\x06 \x01(\x06R\x05inode\"\xc3\x01\n" +
+	"\x05inode\x18\x06 \x01(\x06R\x05inode\x12\x16\n" +
+	"\x06ticket\x182 \x01(\x06R\x06ticket\"\xc3\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12/\n" +
@@ -4550,7 +4615,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05epoch\x18( \x01(\x04R\x05epoch\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc4\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xe0\x03\n" +
 	"\x12NamespaceOperation\x12(\n" +
 	"\x05write\x18\x01 \x01(\v2\x10.kivo.meta.WriteH\x00R\x05write\x12A\n" +
 	"\x0econfirm_upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadH\x00R\rconfirmUpload\x122\n" +
@@ -4562,7 +4627,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05batch\x18\x06 \x01(\v2\x10.kivo.meta.BatchH\x00R\x05batch\x12/\n" +
 	"\bno_space\x18\x0f \x01(\v2\x12.kivo.meta.NoSpaceH\x00R\anoSpace\x125\n" +
 	"\n" +
-	"keep_alive\x18\x1e \x01(\v2\x14.kivo.meta.KeepAliveH\x00R\tkeepAliveB\x06\n" +
+	"keep_alive\x18\x1e \x01(\v2\x14.kivo.meta.KeepAliveH\x00R\tkeepAlive\x12\x1a\n" +
+	"\arefusal\x182 \x01(\rH\x00R\arefusalB\x06\n" +
 	"\x04kind\"%\n" +
 	"\tKeepAlive\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\t\n" +
@@ -4658,7 +4724,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x04 \x01(\bR\tisRemoval\x12)\n" +
-	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\xec\x03\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\x84\x04\n" +
 	"\vTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.kivo.meta.EntryStepR\aentries\x122\n" +
@@ -4672,7 +4738,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
 	"is_ordered\x18\x1e \x01(\bR\tisOrdered\x12%\n" +
 	"\x0eis_reservation\x18\x1f \x01(\bR\risReservation\x12 \n" +
-	"\vreservation\x18  \x01(\x04R\vreservation\"S\n" +
+	"\vreservation\x18  \x01(\x04R\vreservation\x12\x16\n" +
+	"\x06tenant\x182 \x01(\x06R\x06tenant\"S\n" +
 	"\tPathCheck\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -4703,7 +4770,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\rObservedEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12-\n" +
-	"\x12requires_ownership\x18\x03 \x01(\bR\x11requiresOwnership\"\xf9\x02\n" +
+	"\x12requires_ownership\x18\x03 \x01(\bR\x11requiresOwnership\"\xbd\x03\n" +
 	"\x0fNamespaceResult\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12#\n" +
@@ -4713,7 +4780,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\aresults\x18\x06 \x03(\v2\x1a.kivo.meta.NamespaceResultR\aresults\x12)\n" +
 	"\x10pending_sequence\x18\a \x01(\x04R\x0fpendingSequence\x12'\n" +
 	"\x0fwriter_sessions\x18\b \x03(\x04R\x0ewriterSessions\x12(\n" +
-	"\x10is_name_reserved\x18\x1e \x01(\bR\x0eisNameReserved\"S\n" +
+	"\x10is_name_reserved\x18\x1e \x01(\bR\x0eisNameReserved\x12B\n" +
+	"\x0ftenant_conflict\x182 \x01(\v2\x19.kivo.meta.TenantConflictR\x0etenantConflict\"S\n" +
 	"\x10DescribeResponse\x12?\n" +
 	"\fdescriptions\x18\x01 \x03(\v2\x1b.kivo.meta.EntryDescriptionR\fdescriptions\"E\n" +
 	"\x0fDescribeRequest\x12\x1c\n" +
@@ -4787,7 +4855,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xeb\x06\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\x8e\a\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -4818,7 +4886,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\awriters\x18\x16 \x03(\v2\x11.kivo.meta.WriterR\awriters\x12+\n" +
 	"\x11replacement_token\x18\x17 \x01(\x04R\x10replacementToken\x12%\n" +
 	"\x0econtinues_name\x18\x18 \x01(\bR\rcontinuesName\x12\x14\n" +
-	"\x05epoch\x18( \x01(\x04R\x05epoch\"v\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch\x12!\n" +
+	"\fcharged_size\x182 \x01(\x04R\vchargedSize\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
@@ -4971,7 +5040,8 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*KeyLock)(nil),                // 52: kivo.meta.KeyLock
 	(*KeyHolder)(nil),              // 53: kivo.meta.KeyHolder
 	(*WriteFence)(nil),             // 54: kivo.meta.WriteFence
-	(*LastWrite)(nil),              // 55: kivo.meta.LastWrite
+	(*TenantConflict)(nil),         // 55: kivo.meta.TenantConflict
+	(*LastWrite)(nil),              // 56: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -5016,59 +5086,60 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	30, // 39: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
 	4,  // 40: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
 	31, // 41: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	34, // 42: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	4,  // 43: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	9,  // 44: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	7,  // 45: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 46: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	25, // 47: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	6,  // 48: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	37, // 49: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	25, // 50: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	28, // 51: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	39, // 52: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	36, // 53: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	6,  // 54: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	40, // 55: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	41, // 56: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	42, // 57: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	36, // 58: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	6,  // 59: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 60: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	7,  // 61: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	36, // 62: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	36, // 63: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 64: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	4,  // 65: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	37, // 66: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	45, // 67: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	55, // 68: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	55, // 69: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	55, // 70: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	15, // 71: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	5,  // 72: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	37, // 73: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	47, // 74: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	37, // 75: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	15, // 76: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	7,  // 77: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 78: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	23, // 79: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	5,  // 80: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	49, // 81: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	49, // 82: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
-	51, // 83: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
-	3,  // 84: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
-	25, // 85: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
-	53, // 86: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	25, // 87: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	33, // 88: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	32, // 89: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	89, // [89:90] is the sub-list for method output_type
-	88, // [88:89] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	55, // 42: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
+	34, // 43: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	4,  // 44: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	9,  // 45: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	7,  // 46: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 47: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	25, // 48: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	6,  // 49: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	37, // 50: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	25, // 51: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	28, // 52: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	39, // 53: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	36, // 54: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	6,  // 55: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	40, // 56: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	41, // 57: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	42, // 58: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	36, // 59: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	6,  // 60: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 61: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	7,  // 62: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	36, // 63: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	36, // 64: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 65: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	4,  // 66: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	37, // 67: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	45, // 68: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	56, // 69: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	56, // 70: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	56, // 71: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	15, // 72: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
+	5,  // 73: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	37, // 74: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	47, // 75: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	37, // 76: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	15, // 77: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	7,  // 78: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 79: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	23, // 80: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	5,  // 81: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	49, // 82: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	49, // 83: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	51, // 84: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	3,  // 85: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
+	25, // 86: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	53, // 87: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	25, // 88: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	33, // 89: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	32, // 90: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	90, // [90:91] is the sub-list for method output_type
+	89, // [89:90] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -5076,6 +5147,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 	if File_internal_pb_metapb_namespace_proto != nil {
 		return
 	}
+	file_internal_pb_metapb_tenant_proto_init()
 	file_internal_pb_metapb_write_lease_proto_init()
 	file_internal_pb_metapb_namespace_proto_msgTypes[6].OneofWrappers = []any{
 		(*NamespaceOperation_Write)(nil),
@@ -5086,6 +5158,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		(*NamespaceOperation_Batch)(nil),
 		(*NamespaceOperation_NoSpace)(nil),
 		(*NamespaceOperation_KeepAlive)(nil),
+		(*NamespaceOperation_Refusal)(nil),
 	}
 	file_internal_pb_metapb_namespace_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_pb_metapb_namespace_proto_msgTypes[15].OneofWrappers = []any{}

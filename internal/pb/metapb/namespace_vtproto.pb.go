@@ -43,6 +43,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.SpreadLevelCount = m.SpreadLevelCount
 	r.GroupShard = m.GroupShard
 	r.IsResized = m.IsResized
+	r.Tenant = m.Tenant
 	if rhs := m.SymlinkTarget; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -88,6 +89,7 @@ func (m *ChunkReference) CloneVT() *ChunkReference {
 	r.Size = m.Size
 	r.Checksum = m.Checksum
 	r.Inode = m.Inode
+	r.Ticket = m.Ticket
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -266,6 +268,15 @@ func (m *NamespaceOperation_KeepAlive) CloneVT() isNamespaceOperation_Kind {
 	}
 	r := new(NamespaceOperation_KeepAlive)
 	r.KeepAlive = m.KeepAlive.CloneVT()
+	return r
+}
+
+func (m *NamespaceOperation_Refusal) CloneVT() isNamespaceOperation_Kind {
+	if m == nil {
+		return (*NamespaceOperation_Refusal)(nil)
+	}
+	r := new(NamespaceOperation_Refusal)
+	r.Refusal = m.Refusal
 	return r
 }
 
@@ -594,6 +605,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.IsOrdered = m.IsOrdered
 	r.IsReservation = m.IsReservation
 	r.Reservation = m.Reservation
+	r.Tenant = m.Tenant
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*EntryStep, len(rhs))
 		for k, v := range rhs {
@@ -783,6 +795,7 @@ func (m *NamespaceResult) CloneVT() *NamespaceResult {
 	r.AppendOffset = m.AppendOffset
 	r.PendingSequence = m.PendingSequence
 	r.IsNameReserved = m.IsNameReserved
+	r.TenantConflict = m.TenantConflict.CloneVT()
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*ObservedEntry, len(rhs))
 		for k, v := range rhs {
@@ -1190,6 +1203,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.ReplacementToken = m.ReplacementToken
 	r.ContinuesName = m.ContinuesName
 	r.Epoch = m.Epoch
+	r.ChargedSize = m.ChargedSize
 	if rhs := m.Layers; rhs != nil {
 		tmpContainer := make([]*LayerRange, len(rhs))
 		for k, v := range rhs {
@@ -1486,6 +1500,14 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tenant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tenant))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.IsResized {
 		i--
 		if m.IsResized {
@@ -1688,6 +1710,14 @@ func (m *ChunkReference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ticket != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.Inode != 0 {
 		i -= 8
@@ -2134,6 +2164,20 @@ func (m *NamespaceOperation_KeepAlive) MarshalToSizedBufferVT(dAtA []byte) (int,
 		i--
 		dAtA[i] = 0xf2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *NamespaceOperation_Refusal) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NamespaceOperation_Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refusal))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0x90
 	return len(dAtA) - i, nil
 }
 func (m *KeepAlive) MarshalVT() (dAtA []byte, err error) {
@@ -3112,6 +3156,14 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tenant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tenant))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.Reservation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reservation))
 		i--
@@ -3642,6 +3694,18 @@ func (m *NamespaceResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TenantConflict != nil {
+		size, err := m.TenantConflict.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.IsNameReserved {
 		i--
@@ -4653,6 +4717,13 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChargedSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChargedSize))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -5541,6 +5612,9 @@ func (m *Attributes) SizeVT() (n int) {
 	if m.IsResized {
 		n += 3
 	}
+	if m.Tenant != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5584,6 +5658,9 @@ func (m *ChunkReference) SizeVT() (n int) {
 	}
 	if m.Inode != 0 {
 		n += 9
+	}
+	if m.Ticket != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5786,6 +5863,15 @@ func (m *NamespaceOperation_KeepAlive) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *NamespaceOperation_Refusal) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.Refusal))
 	return n
 }
 func (m *KeepAlive) SizeVT() (n int) {
@@ -6187,6 +6273,9 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.Reservation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reservation))
 	}
+	if m.Tenant != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6377,6 +6466,10 @@ func (m *NamespaceResult) SizeVT() (n int) {
 	}
 	if m.IsNameReserved {
 		n += 3
+	}
+	if m.TenantConflict != nil {
+		l = m.TenantConflict.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6809,6 +6902,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.ChargedSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChargedSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7503,6 +7599,16 @@ func (m *Attributes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsResized = bool(v != 0)
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			m.Tenant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7756,6 +7862,16 @@ func (m *ChunkReference) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Inode = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -8636,6 +8752,26 @@ func (m *NamespaceOperation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &NamespaceOperation_KeepAlive{KeepAlive: v}
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &NamespaceOperation_Refusal{Refusal: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11406,6 +11542,16 @@ func (m *Transaction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			m.Tenant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12570,6 +12716,42 @@ func (m *NamespaceResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsNameReserved = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantConflict", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TenantConflict == nil {
+				m.TenantConflict = &TenantConflict{}
+			}
+			if err := m.TenantConflict.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15408,6 +15590,25 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargedSize", wireType)
+			}
+			m.ChargedSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChargedSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

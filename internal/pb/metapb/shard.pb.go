@@ -503,6 +503,7 @@ type Command struct {
 	//	*Command_SetRecord
 	//	*Command_RaiseVersion
 	//	*Command_Snapshot
+	//	*Command_Tenant
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -599,6 +600,15 @@ func (x *Command) GetSnapshot() *SnapshotCommand {
 	return nil
 }
 
+func (x *Command) GetTenant() *TenantCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Tenant); ok {
+			return x.Tenant
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -628,6 +638,10 @@ type Command_Snapshot struct {
 	Snapshot *SnapshotCommand `protobuf:"bytes,40,opt,name=snapshot,proto3,oneof"`
 }
 
+type Command_Tenant struct {
+	Tenant *TenantCommand `protobuf:"bytes,50,opt,name=tenant,proto3,oneof"`
+}
+
 func (*Command_Namespace) isCommand_Kind() {}
 
 func (*Command_Fence) isCommand_Kind() {}
@@ -639,6 +653,8 @@ func (*Command_SetRecord) isCommand_Kind() {}
 func (*Command_RaiseVersion) isCommand_Kind() {}
 
 func (*Command_Snapshot) isCommand_Kind() {}
+
+func (*Command_Tenant) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -690,6 +706,7 @@ type CommandResult struct {
 	// A Linux errno, or 0. A shard that is frozen for a snapshot fails a NamespaceCommand with EAGAIN.
 	Errno         uint32          `protobuf:"varint,2,opt,name=errno,proto3" json:"errno,omitempty"`
 	Snapshot      *SnapshotResult `protobuf:"bytes,40,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Tenant        *TenantResult   `protobuf:"bytes,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +758,13 @@ func (x *CommandResult) GetErrno() uint32 {
 func (x *CommandResult) GetSnapshot() *SnapshotResult {
 	if x != nil {
 		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *CommandResult) GetTenant() *TenantResult {
+	if x != nil {
+		return x.Tenant
 	}
 	return nil
 }
@@ -2162,7 +2186,9 @@ type Location struct {
 	// Recent writes per second below the inode, indexed by region.
 	WriteRates []float64 `protobuf:"fixed64,7,rep,packed,name=write_rates,json=writeRates,proto3" json:"write_rates,omitempty"`
 	// The narrowest retained subtree that contains the inode, for each region that has one.
-	Retentions    []*Retention `protobuf:"bytes,8,rep,name=retentions,proto3" json:"retentions,omitempty"`
+	Retentions []*Retention `protobuf:"bytes,8,rep,name=retentions,proto3" json:"retentions,omitempty"`
+	// Attributes.tenant.
+	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2251,6 +2277,13 @@ func (x *Location) GetRetentions() []*Retention {
 		return x.Retentions
 	}
 	return nil
+}
+
+func (x *Location) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
 }
 
 type GetOwnerRequest struct {
@@ -2640,7 +2673,7 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\x1a$internal/pb/metapb/write_lease.proto\"\xe9\a\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\xe9\a\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2670,7 +2703,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x0e_client_region\"`\n" +
 	"\x12UploadConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
-	"\x06upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadR\x06upload\"\xc6\x02\n" +
+	"\x06upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadR\x06upload\"\xfa\x02\n" +
 	"\aCommand\x12;\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1b.kivo.meta.NamespaceCommandH\x00R\tnamespace\x12.\n" +
 	"\x05fence\x18\x02 \x01(\v2\x16.kivo.meta.SessionListH\x00R\x05fence\x12.\n" +
@@ -2678,14 +2711,16 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
 	"set_record\x18\x04 \x01(\v2\x14.kivo.meta.SetRecordH\x00R\tsetRecord\x12%\n" +
 	"\rraise_version\x18\x0f \x01(\rH\x00R\fraiseVersion\x128\n" +
-	"\bsnapshot\x18( \x01(\v2\x1a.kivo.meta.SnapshotCommandH\x00R\bsnapshotB\x06\n" +
+	"\bsnapshot\x18( \x01(\v2\x1a.kivo.meta.SnapshotCommandH\x00R\bsnapshot\x122\n" +
+	"\x06tenant\x182 \x01(\v2\x18.kivo.meta.TenantCommandH\x00R\x06tenantB\x06\n" +
 	"\x04kind\")\n" +
 	"\vSessionList\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x04R\bsessions\"\x9d\x01\n" +
+	"\bsessions\x18\x01 \x03(\x04R\bsessions\"\xce\x01\n" +
 	"\rCommandResult\x12?\n" +
 	"\tnamespace\x18\x01 \x01(\v2!.kivo.meta.NamespaceCommandResultR\tnamespace\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x125\n" +
-	"\bsnapshot\x18( \x01(\v2\x19.kivo.meta.SnapshotResultR\bsnapshot\"T\n" +
+	"\bsnapshot\x18( \x01(\v2\x19.kivo.meta.SnapshotResultR\bsnapshot\x12/\n" +
+	"\x06tenant\x182 \x01(\v2\x17.kivo.meta.TenantResultR\x06tenant\"T\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\"\xb4\x01\n" +
@@ -2793,7 +2828,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xa8\x02\n" +
+	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xc0\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x1d\n" +
@@ -2806,7 +2841,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"writeRates\x124\n" +
 	"\n" +
 	"retentions\x18\b \x03(\v2\x14.kivo.meta.RetentionR\n" +
-	"retentions\"'\n" +
+	"retentions\x12\x16\n" +
+	"\x06tenant\x182 \x01(\x06R\x06tenant\"'\n" +
 	"\x0fGetOwnerRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\x86\x01\n" +
 	"\x0fSetOwnerRequest\x12\x14\n" +
@@ -2843,12 +2879,13 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x0eREASON_TRAFFIC\x10\x02\x12\x11\n" +
 	"\rREASON_SHARED\x10\x03\x12\x11\n" +
 	"\rREASON_PARENT\x10\x04\x12\x13\n" +
-	"\x0fREASON_OPERATOR\x10\x052\x90\x02\n" +
+	"\x0fREASON_OPERATOR\x10\x052\xd7\x02\n" +
 	"\x06Shards\x12>\n" +
 	"\aExecute\x12\x19.kivo.meta.ExecuteRequest\x1a\x18.kivo.meta.CommandResult\x12H\n" +
 	"\x0fExchangeTraffic\x12\x19.kivo.meta.TrafficRequest\x1a\x1a.kivo.meta.TrafficResponse\x127\n" +
 	"\x06Locate\x12\x18.kivo.meta.LocateRequest\x1a\x13.kivo.meta.Location\x12C\n" +
-	"\bPrefetch\x12\x1a.kivo.meta.PrefetchRequest\x1a\x1b.kivo.meta.PrefetchResponse2\x96\x02\n" +
+	"\bPrefetch\x12\x1a.kivo.meta.PrefetchRequest\x1a\x1b.kivo.meta.PrefetchResponse\x12E\n" +
+	"\x0eListTenantRows\x12\x1c.kivo.meta.TenantRowsRequest\x1a\x15.kivo.meta.TenantRows2\x96\x02\n" +
 	"\tOwnership\x128\n" +
 	"\bGetOwner\x12\x1a.kivo.meta.GetOwnerRequest\x1a\x10.kivo.meta.Owner\x128\n" +
 	"\bSetOwner\x12\x1a.kivo.meta.SetOwnerRequest\x1a\x10.kivo.meta.Owner\x12A\n" +
@@ -2913,12 +2950,16 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*ConfirmUpload)(nil),          // 40: kivo.meta.ConfirmUpload
 	(*NamespaceCommand)(nil),       // 41: kivo.meta.NamespaceCommand
 	(*SnapshotCommand)(nil),        // 42: kivo.meta.SnapshotCommand
-	(*NamespaceCommandResult)(nil), // 43: kivo.meta.NamespaceCommandResult
-	(*SnapshotResult)(nil),         // 44: kivo.meta.SnapshotResult
-	(*Key)(nil),                    // 45: kivo.meta.Key
-	(*Lookup)(nil),                 // 46: kivo.meta.Lookup
-	(*ListWriteLeasesRequest)(nil), // 47: kivo.meta.ListWriteLeasesRequest
-	(*WriteLeaseListing)(nil),      // 48: kivo.meta.WriteLeaseListing
+	(*TenantCommand)(nil),          // 43: kivo.meta.TenantCommand
+	(*NamespaceCommandResult)(nil), // 44: kivo.meta.NamespaceCommandResult
+	(*SnapshotResult)(nil),         // 45: kivo.meta.SnapshotResult
+	(*TenantResult)(nil),           // 46: kivo.meta.TenantResult
+	(*Key)(nil),                    // 47: kivo.meta.Key
+	(*Lookup)(nil),                 // 48: kivo.meta.Lookup
+	(*TenantRowsRequest)(nil),      // 49: kivo.meta.TenantRowsRequest
+	(*ListWriteLeasesRequest)(nil), // 50: kivo.meta.ListWriteLeasesRequest
+	(*TenantRows)(nil),             // 51: kivo.meta.TenantRows
+	(*WriteLeaseListing)(nil),      // 52: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.LogEntry.upload_confirmations:type_name -> kivo.meta.UploadConfirmation
@@ -2938,51 +2979,55 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	5,  // 14: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
 	20, // 15: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
 	42, // 16: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
-	43, // 17: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	44, // 18: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
-	4,  // 19: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	45, // 20: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	46, // 21: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	9,  // 22: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
-	0,  // 23: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
-	9,  // 24: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
-	45, // 25: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	45, // 26: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
-	17, // 27: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	18, // 28: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
-	1,  // 29: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
-	19, // 30: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
-	22, // 31: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	19, // 32: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	25, // 33: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
-	26, // 34: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
-	19, // 35: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	9,  // 36: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
-	29, // 37: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	35, // 38: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	36, // 39: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	29, // 40: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	7,  // 41: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	21, // 42: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	28, // 43: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	24, // 44: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	30, // 45: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	31, // 46: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	33, // 47: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	47, // 48: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	6,  // 49: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	23, // 50: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	29, // 51: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	27, // 52: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	32, // 53: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	32, // 54: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	34, // 55: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	48, // 56: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	49, // [49:57] is the sub-list for method output_type
-	41, // [41:49] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	43, // 17: kivo.meta.Command.tenant:type_name -> kivo.meta.TenantCommand
+	44, // 18: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	45, // 19: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
+	46, // 20: kivo.meta.CommandResult.tenant:type_name -> kivo.meta.TenantResult
+	4,  // 21: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
+	47, // 22: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	48, // 23: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	9,  // 24: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
+	0,  // 25: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
+	9,  // 26: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
+	47, // 27: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	47, // 28: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	17, // 29: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
+	18, // 30: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
+	1,  // 31: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	19, // 32: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
+	22, // 33: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	19, // 34: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	25, // 35: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
+	26, // 36: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
+	19, // 37: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	9,  // 38: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	29, // 39: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	35, // 40: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	36, // 41: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	29, // 42: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	7,  // 43: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	21, // 44: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	28, // 45: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	24, // 46: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	49, // 47: kivo.meta.Shards.ListTenantRows:input_type -> kivo.meta.TenantRowsRequest
+	30, // 48: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	31, // 49: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	33, // 50: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	50, // 51: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	6,  // 52: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	23, // 53: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	29, // 54: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	27, // 55: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	51, // 56: kivo.meta.Shards.ListTenantRows:output_type -> kivo.meta.TenantRows
+	32, // 57: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	32, // 58: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	34, // 59: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	52, // 60: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	52, // [52:61] is the sub-list for method output_type
+	43, // [43:52] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -2994,6 +3039,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 	file_internal_pb_metapb_metadata_proto_init()
 	file_internal_pb_metapb_namespace_proto_init()
 	file_internal_pb_metapb_snapshot_proto_init()
+	file_internal_pb_metapb_tenant_proto_init()
 	file_internal_pb_metapb_write_lease_proto_init()
 	file_internal_pb_metapb_shard_proto_msgTypes[0].OneofWrappers = []any{
 		(*LogEntry_Operation)(nil),
@@ -3014,6 +3060,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*Command_SetRecord)(nil),
 		(*Command_RaiseVersion)(nil),
 		(*Command_Snapshot)(nil),
+		(*Command_Tenant)(nil),
 	}
 	file_internal_pb_metapb_shard_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}

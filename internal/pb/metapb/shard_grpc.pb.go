@@ -23,6 +23,7 @@ const (
 	Shards_ExchangeTraffic_FullMethodName = "/kivo.meta.Shards/ExchangeTraffic"
 	Shards_Locate_FullMethodName          = "/kivo.meta.Shards/Locate"
 	Shards_Prefetch_FullMethodName        = "/kivo.meta.Shards/Prefetch"
+	Shards_ListTenantRows_FullMethodName  = "/kivo.meta.Shards/ListTenantRows"
 )
 
 // ShardsClient is the client API for Shards service.
@@ -35,6 +36,7 @@ type ShardsClient interface {
 	ExchangeTraffic(ctx context.Context, in *TrafficRequest, opts ...grpc.CallOption) (*TrafficResponse, error)
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error)
 	Prefetch(ctx context.Context, in *PrefetchRequest, opts ...grpc.CallOption) (*PrefetchResponse, error)
+	ListTenantRows(ctx context.Context, in *TenantRowsRequest, opts ...grpc.CallOption) (*TenantRows, error)
 }
 
 type shardsClient struct {
@@ -85,6 +87,16 @@ func (c *shardsClient) Prefetch(ctx context.Context, in *PrefetchRequest, opts .
 	return out, nil
 }
 
+func (c *shardsClient) ListTenantRows(ctx context.Context, in *TenantRowsRequest, opts ...grpc.CallOption) (*TenantRows, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TenantRows)
+	err := c.cc.Invoke(ctx, Shards_ListTenantRows_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ShardsServer is the server API for Shards service.
 // All implementations must embed UnimplementedShardsServer
 // for forward compatibility.
@@ -95,6 +107,7 @@ type ShardsServer interface {
 	ExchangeTraffic(context.Context, *TrafficRequest) (*TrafficResponse, error)
 	Locate(context.Context, *LocateRequest) (*Location, error)
 	Prefetch(context.Context, *PrefetchRequest) (*PrefetchResponse, error)
+	ListTenantRows(context.Context, *TenantRowsRequest) (*TenantRows, error)
 	mustEmbedUnimplementedShardsServer()
 }
 
@@ -116,6 +129,9 @@ func (UnimplementedShardsServer) Locate(context.Context, *LocateRequest) (*Locat
 }
 func (UnimplementedShardsServer) Prefetch(context.Context, *PrefetchRequest) (*PrefetchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Prefetch not implemented")
+}
+func (UnimplementedShardsServer) ListTenantRows(context.Context, *TenantRowsRequest) (*TenantRows, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTenantRows not implemented")
 }
 func (UnimplementedShardsServer) mustEmbedUnimplementedShardsServer() {}
 func (UnimplementedShardsServer) testEmbeddedByValue()                {}
@@ -210,6 +226,24 @@ func _Shards_Prefetch_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shards_ListTenantRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TenantRowsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardsServer).ListTenantRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Shards_ListTenantRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardsServer).ListTenantRows(ctx, req.(*TenantRowsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Shards_ServiceDesc is the grpc.ServiceDesc for Shards service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -232,6 +266,10 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Prefetch",
 			Handler:    _Shards_Prefetch_Handler,
+		},
+		{
+			MethodName: "ListTenantRows",
+			Handler:    _Shards_ListTenantRows_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

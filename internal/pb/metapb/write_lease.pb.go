@@ -155,8 +155,10 @@ type WriteLease struct {
 	Token uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	// If set, the client may lock the file without the log while it has the enrollment of this index, with the requested kind.
 	LockEnrollment uint64 `protobuf:"varint,10,opt,name=lock_enrollment,json=lockEnrollment,proto3" json:"lock_enrollment,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent unless the file has a quota.
+	Allowance     *WriteAllowance `protobuf:"bytes,50,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteLease) Reset() {
@@ -208,6 +210,13 @@ func (x *WriteLease) GetLockEnrollment() uint64 {
 		return x.LockEnrollment
 	}
 	return 0
+}
+
+func (x *WriteLease) GetAllowance() *WriteAllowance {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
 }
 
 // WriteRecall asks the client to commit the changes that it buffered under a lease, and then to acknowledge the id.
@@ -688,7 +697,7 @@ var File_internal_pb_metapb_write_lease_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\n" +
-	"$internal/pb/metapb/write_lease.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\"\xac\x01\n" +
+	"$internal/pb/metapb/write_lease.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\x1finternal/pb/metapb/tenant.proto\"\xac\x01\n" +
 	"\x11AcquireWriteLease\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12(\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x14.kivo.meta.WriteModeR\x04mode\x12\x12\n" +
@@ -696,13 +705,14 @@ const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\tlock_kind\x18\n" +
 	" \x01(\x0e2\x13.kivo.meta.LockKindH\x00R\blockKind\x88\x01\x01B\f\n" +
 	"\n" +
-	"_lock_kind\"g\n" +
+	"_lock_kind\"\xa0\x01\n" +
 	"\n" +
 	"WriteLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12'\n" +
 	"\x0flock_enrollment\x18\n" +
-	" \x01(\x04R\x0elockEnrollmentJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x1d\n" +
+	" \x01(\x04R\x0elockEnrollment\x127\n" +
+	"\tallowance\x182 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowanceJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x1d\n" +
 	"\vWriteRecall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"`\n" +
 	"\n" +
@@ -771,19 +781,21 @@ var file_internal_pb_metapb_write_lease_proto_goTypes = []any{
 	(*WriteLeaseListing)(nil),      // 9: kivo.meta.WriteLeaseListing
 	(*WriteLeaseHolder)(nil),       // 10: kivo.meta.WriteLeaseHolder
 	(LockKind)(0),                  // 11: kivo.meta.LockKind
+	(*WriteAllowance)(nil),         // 12: kivo.meta.WriteAllowance
 }
 var file_internal_pb_metapb_write_lease_proto_depIdxs = []int32{
 	0,  // 0: kivo.meta.AcquireWriteLease.mode:type_name -> kivo.meta.WriteMode
 	11, // 1: kivo.meta.AcquireWriteLease.lock_kind:type_name -> kivo.meta.LockKind
-	0,  // 2: kivo.meta.AcquireWriteRight.mode:type_name -> kivo.meta.WriteMode
-	0,  // 3: kivo.meta.WriteRight.mode:type_name -> kivo.meta.WriteMode
-	10, // 4: kivo.meta.WriteLeaseListing.holders:type_name -> kivo.meta.WriteLeaseHolder
-	0,  // 5: kivo.meta.WriteLeaseHolder.mode:type_name -> kivo.meta.WriteMode
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 2: kivo.meta.WriteLease.allowance:type_name -> kivo.meta.WriteAllowance
+	0,  // 3: kivo.meta.AcquireWriteRight.mode:type_name -> kivo.meta.WriteMode
+	0,  // 4: kivo.meta.WriteRight.mode:type_name -> kivo.meta.WriteMode
+	10, // 5: kivo.meta.WriteLeaseListing.holders:type_name -> kivo.meta.WriteLeaseHolder
+	0,  // 6: kivo.meta.WriteLeaseHolder.mode:type_name -> kivo.meta.WriteMode
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_write_lease_proto_init() }
@@ -792,6 +804,7 @@ func file_internal_pb_metapb_write_lease_proto_init() {
 		return
 	}
 	file_internal_pb_metapb_lock_proto_init()
+	file_internal_pb_metapb_tenant_proto_init()
 	file_internal_pb_metapb_write_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_pb_metapb_write_lease_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
