@@ -111,6 +111,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	apply.finishChanges()
 	apply.updateWriteRights()
 	apply.updateTombstones()
+	apply.removeAddedLostNames()
 	return apply.Outcome
 }
 
@@ -164,11 +165,12 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 		context := apply.newNamespaceContext()
 		context.Session, context.Sequence, context.Predecessor = session, operation.Sequence, predecessor.GetNamespace()
 		context.QueuesIfBlocked, context.AcceptanceIndex = apply.entry.QueuesIfBlocked, operation.AcceptanceIndex
-		context.MayUndoRemoval = apply.mayUndoRemoval(operation)
+		context.MayUndoRemoval, context.IsNameLost = apply.mayUndoRemoval(operation), apply.lostNames.hasName(kind.Namespace.GetWrite().GetCreate())
 		var isBlocked bool
 		if result.Namespace, isBlocked = namespace.Apply(context, apply.store, kind.Namespace); isBlocked {
 			return Blocked
 		}
+		apply.addLostName(kind.Namespace.GetWrite(), result.Namespace)
 	}
 	stored.add(apply.store, operation.Sequence, result)
 	apply.Operation = result

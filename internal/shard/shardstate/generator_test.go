@@ -253,11 +253,15 @@ func (g *generator) newChunk(inode uint64) *metapb.ChunkReference {
 }
 
 func (g *generator) newWrite() *metapb.Write {
+	if g.IntN(40) == 0 {
+		lost := &metapb.Create{Directory: g.pickInode(syscall.S_IFDIR), Name: g.pickName()}
+		return &metapb.Write{Inode: g.allocateInode(), MarksLostWrites: true, LostCreate: lost}
+	}
 	write := &metapb.Write{Inode: pickRarely(g, 6, g.pickInode(0), g.pickInode(syscall.S_IFREG))}
 	if last := g.lastWrites[g.session]; g.IntN(3) == 0 {
 		write.Inode, write.Create = g.allocateInode(), &metapb.Create{
 			Directory: g.pickInode(syscall.S_IFDIR), Name: g.pickName(), Mode: g.pickMode(), Uid: g.pickUser(), Gid: g.pickUser(), IsExclusive: g.IntN(4) == 0,
-			IsNameAbsent: g.IntN(2) == 0, Caller: g.newCaller(),
+			IsNameAbsent: g.IntN(2) == 0, Caller: g.newCaller(), ContinuesName: g.IntN(2) == 0,
 		}
 		write.Writer = pickRarely(g, 3, g.newWriterUpdate(), nil)
 	} else if last != nil && g.IntN(2) == 0 {

@@ -43,6 +43,7 @@ type State struct {
 	unsavedFiles  map[volume.InodeID]unsavedFile
 	presence      *namespace.PresenceFilter
 	tombstones    tombstoneTable
+	lostNames     lostNameTable
 	parents       parentCache
 	// application is reused by each entry.
 	application application
@@ -82,6 +83,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		writeRights:   lease.LoadWriteRights(store),
 		unsavedFiles:  loadUnsavedFiles(store),
 		tombstones:    tombstones,
+		lostNames:     loadLostNames(store),
 		parents:       parentCache{byInode: map[volume.InodeID]volume.InodeID{}},
 		presence:      namespace.NewPresenceFilter(),
 	}, nil

@@ -53,8 +53,8 @@ func (table *tombstoneTable) endPeriod() {
 	table.MinAcceptanceIndex, table.RemainingRenewalCount = table.ExpiryIndex, 0
 }
 
-func encodeTombstoneKey(name volume.Key) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte{tombstonePrefix}, uint64(name.Inode)), name.Name...)
+func encodeNameKey(prefix byte, name volume.Key) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{prefix}, uint64(name.Inode)), name.Name...)
 }
 
 // mayUndoRemoval reports whether operation is an accepted create whose name may have been removed since its acceptance.
@@ -68,7 +68,7 @@ func (apply *application) mayUndoRemoval(operation *metapb.Operation) bool {
 	case table.RemainingRenewalCount == 0:
 		return false
 	}
-	value, isFound := apply.store.Get(encodeTombstoneKey(volume.NameKey(volume.InodeID(create.Directory), string(create.Name))))
+	value, isFound := apply.store.Get(encodeNameKey(tombstonePrefix, getCreatedName(create)))
 	return isFound && binary.BigEndian.Uint64(value) > operation.AcceptanceIndex
 }
 
@@ -101,7 +101,7 @@ func (apply *application) addTombstones() {
 			continue
 		}
 		if entry, _ := namespace.Lookup(apply.store, change.Key.Inode, change.Key.Name); entry.GetInode() == 0 {
-			apply.store.Set(encodeTombstoneKey(change.Key), binary.BigEndian.AppendUint64(nil, apply.index))
+			apply.store.Set(encodeNameKey(tombstonePrefix, change.Key), binary.BigEndian.AppendUint64(nil, apply.index))
 			apply.tombstones.Count++
 		}
 	}

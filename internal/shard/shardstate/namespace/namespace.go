@@ -54,6 +54,8 @@ type Context struct {
 	// AcceptanceIndex is that of the operation. MayUndoRemoval is set if the name of its create may have been removed since.
 	AcceptanceIndex uint64
 	MayUndoRemoval  bool
+	// IsNameLost is set if the name of the operation's create is recorded as lost; see Write.lost_create.
+	IsNameLost bool
 	// QueuesIfBlocked makes a blocked operation a waiter.
 	QueuesIfBlocked bool
 	// IsFenced reports whether the shard refuses all further operations of a session.

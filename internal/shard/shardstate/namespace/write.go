@@ -163,6 +163,9 @@ func (m *mutation) findWriteTarget(write *metapb.Write, result *metapb.Namespace
 		return m.findCreateTarget(write, result)
 	}
 	file, errno := m.loadOperand(write.Inode)
+	if errno == syscall.ESTALE && IsLostCreateMark(m.Version, write) {
+		file, errno = m.findContinuingFile(write.LostCreate, result)
+	}
 	return writeTarget{file: file}, errno
 }
 
@@ -224,6 +227,7 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 		return writeTarget{file: file, isNew: true}, 0
 	}
 	file.Attributes.LinkCount, file.Attributes.Parent = 1, create.Directory
+	m.continueName(file, create)
 	return writeTarget{file: file, isNew: true, directory: directory}, 0
 }
 

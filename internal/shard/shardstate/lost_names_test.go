@@ -1,0 +1,122 @@
+package shardstate_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// lostInode is an inode that the fixture never creates, and lostToken that of its lease.
+const lostInode, lostToken = 1 << 30, 5
+
+func (f *fixture) applyWrite(write *metapb.Write) *metapb.NamespaceResult {
+	return f.apply(f.newChange(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})).Operation.GetNamespace()
+}
+
+func newLostCreateMark(inode, directory uint64, name string) *metapb.Write {
+	return &metapb.Write{
+		Inode: inode, MarksLostWrites: true, Fence: &metapb.WriteFence{Token: lostToken}, LostCreate: &metapb.Create{Directory: directory, Name: []byte(name)},
+	}
+}
+
+func (f *fixture) markLostCreate(name string) *metapb.NamespaceResult {
+	return f.applyWrite(newLostCreateMark(lostInode, root, name))
+}
+
+func (f *fixture) createInRoot(name string, continuesName bool) uint64 {
+	result := f.applyWrite(&metapb.Write{Inode: f.index, Create: &metapb.Create{Directory: root, Name: []byte(name), ContinuesName: continuesName}})
+	require.Zero(f.t, result.Errno)
+	return result.Inode
+}
+
+func (f *fixture) changeEntry(name string, expectedInode, inode uint64) syscall.Errno {
+	step := &metapb.EntryStep{Directory: root, Name: []byte(name), ExpectedInode: expectedInode, Inode: inode}
+	if inode != 0 {
+		step.Type = syscall.S_IFREG
+	}
+	return syscall.Errno(f.apply(f.newTransaction(nil, step)).Operation.GetNamespace().GetErrno())
+}
+
+// isMarked reports whether a link of file is refused.
+func (f *fixture) isMarked(file uint64) bool {
+	errno := f.changeEntry(fmt.Sprint("link", f.index), 0, file)
+	require.Contains(f.t, []syscall.Errno{0, syscall.EIO}, errno)
+	return errno != 0
+}
+
+func TestLostCreateMarksOnlyTheFileThatContinuesItsName(t *testing.T) {
+	for _, continuesName := range []bool{false, true} {
+		f := newFixture(t)
+		earlier := f.createInRoot("earlier", continuesName)
+		require.Equal(t, earlier, f.markLostCreate("earlier").Inode)
+		require.EqualValues(t, syscall.ENOENT, f.markLostCreate("later").Errno)
+		f.reloadState()
+		for _, file := range []uint64{earlier, f.createInRoot("later", continuesName)} {
+			require.Equal(t, continuesName, f.isMarked(file))
+			require.Zero(t, f.applyWrite(&metapb.Write{Inode: file, TruncateSize: new(uint64), Fence: &metapb.WriteFence{Token: lostToken + 1}}).Errno)
+			require.False(t, f.isMarked(file))
+		}
+		f.markLostCreate("earlier")
+		require.False(t, f.isMarked(earlier), "a mark has undone a later truncation")
+	}
+}
+
+func TestLostNameEndsWhenItIsAdded(t *testing.T) {
+	f := newFixture(t)
+	other := f.createInRoot("other", true)
+	f.markLostCreate("name")
+	require.Zero(t, f.changeEntry("name", 0, other))
+	require.EqualValues(t, syscall.EEXIST, f.markLostCreate("name").Errno)
+	require.False(t, f.isMarked(other))
+	require.Zero(t, f.changeEntry("name", other, 0))
+	f.reloadState()
+	require.False(t, f.isMarked(f.createInRoot("name", true)))
+}
+
+func TestMarkOfACommittedCreateLeavesItsNameAlone(t *testing.T) {
+	f := newFixture(t)
+	file := f.createInRoot("name", false)
+	require.Zero(t, f.changeEntry("second", 0, file))
+	require.Zero(t, f.changeEntry("name", file, 0))
+	require.Equal(t, file, f.applyWrite(newLostCreateMark(file, root, "name")).Inode)
+	require.True(t, f.isMarked(file))
+	require.False(t, f.isMarked(f.createInRoot("name", true)))
+}
+
+func TestInvalidLostCreateStoresNoName(t *testing.T) {
+	f := newFixture(t)
+	require.EqualValues(t, syscall.ESTALE, f.applyWrite(newLostCreateMark(lostInode, lostInode+1, "name")).Errno)
+	require.EqualValues(t, syscall.EINVAL, f.markLostCreate("a/b").Errno)
+	write := newLostCreateMark(lostInode, root, "name")
+	write.TruncateSize = new(uint64)
+	require.EqualValues(t, syscall.ESTALE, f.applyWrite(write).Errno)
+	require.False(t, f.isMarked(f.createInRoot("name", true)))
+}
+
+func TestOldestLostNameIsReplacedAtTheLimit(t *testing.T) {
+	f := newFixture(t)
+	for index := range shardstate.MaxLostNameCount + 1 {
+		f.markLostCreate(fmt.Sprint(index))
+	}
+	f.reloadState()
+	require.False(t, f.isMarked(f.createInRoot("0", true)))
+	require.True(t, f.isMarked(f.createInRoot("1", true)))
+	require.True(t, f.isMarked(f.createInRoot(fmt.Sprint(shardstate.MaxLostNameCount), true)))
+}
+
+func TestVersion3IgnoresLostCreates(t *testing.T) {
+	f := &fixture{t: t, store: kv.NewMemory(), index: 1}
+	f.reloadState()
+	entry := f.newChange(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: newLostCreateMark(lostInode, root, "name")}})
+	entry.ClusterVersion = uint32(volume.ClusterVersion3)
+	f.index++
+	require.EqualValues(t, syscall.ESTALE, f.state.Apply(f.store, f.index, entry).Operation.GetNamespace().GetErrno())
+	require.False(t, f.isMarked(f.createInRoot("name", true)))
+}
