@@ -39,6 +39,15 @@ them at the seal would save that commit. It would also need a queue of unbounded
   no report of committed records, a scan that ends one epoch early, and a death that decreases. The tests missed the last, which now has its own.
 - The simulation passed 48 seeds without the freeze, and 84 without the seal's list of transactions. The hub leads every log, so a cut's commands
   reach all shards at nearly one time. `TestSkewedCutHoldsAPrefixOfAChainOfChanges` delays each command, and finds both mistakes within 10 cuts.
+  The simulation now stalls half of the coordinator's commands too, for up to 0.3 s and sometimes 1.8 s. It selects their goroutines by function
+  name, so the product needs no hook, and the test fails if none stalls. The workload and the check were already strong enough:
+
+  | Planted mistake | Seeds with snapshots that fail |
+  |---|---|
+  | None | 0 of 100 |
+  | The freeze blocks nothing | 12 of 24: half of a rename, or a published file without its content |
+  | The seal lists no transaction | 8 of 24 |
+  | A seal succeeds after its freeze has timed out | 2 of 48 |
 
 ## Measurements
 

@@ -14,3 +14,6 @@ type Outcome struct {
 	Counts      map[string]int
 	VirtualTime time.Duration
 }
+
+// StalledCutCommandCounter is the key in Outcome.Counts of the snapshot commands that reached a shard late.
+const StalledCutCommandCounter = "stalled command of a cut"

@@ -30,7 +30,7 @@ const scenarioPath = "github.com/kivane/kivo/internal/testing/simulation/scenari
 const (
 	// replayPeriod selects the seeds that run a second time, in a process with another GOMAXPROCS.
 	replayPeriod = 8
-	// minCoverageSeedCount is the number of seeds that must reach the acceptance of a create.
+	// minCoverageSeedCount is the number of seeds that must reach the acceptance of a create and a skewed cut.
 	minCoverageSeedCount = 24
 	// hangTimeout is the real time after which a process prints its stacks. A seed takes about a second.
 	hangTimeout = 10 * time.Minute
@@ -129,6 +129,7 @@ func summarizeOutcomes(t *testing.T, outcomes []simulation.Outcome) {
 	t.Logf("%d of %d seeds failed, in %v of virtual time; the first has trace hash %016x", failedCount, len(outcomes), virtualTime.Round(time.Second), outcomes[0].TraceHash)
 	if len(outcomes) >= minCoverageSeedCount {
 		assert.Positive(t, counts["kivo_shard_accepted_creates_total"], "no replica has accepted a create")
+		assert.Positive(t, counts[simulation.StalledCutCommandCounter], "no command of a snapshot's cut has stalled")
 	}
 	assert.True(t, failedCount > 0 || len(hashes) == len(outcomes), "%d seeds have only %d distinct trace hashes", len(outcomes), len(hashes))
 }

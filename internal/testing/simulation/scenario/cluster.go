@@ -113,7 +113,7 @@ func (run *scenario) startProcess(target *machine, main func() error) {
 	clockRate := 1 + maxClockRateError*pickRandom(run.random, -1, 1, 2*run.random.Float64()-1)
 	target.isPoweredOff = false
 	target.process = virtual.NewProcess(target.name, pickDuration(run.random, 0, maxClockOffset), clockRate)
-	target.process.GetStall = run.pickStall
+	target.process.GetStall, target.process.GetGroupStall = run.pickStall, run.pickCutStall
 	target.process.Go(func() {
 		run.trace("process starts with clock rate %.4f", clockRate)
 		if err := main(); err != nil {

@@ -56,6 +56,8 @@ type scenario struct {
 	directories               []directory
 	workloads                 []*workload
 	stalls                    stallSettings
+	// isCutSkewed is set while the commands of a snapshot's cut reach the shards at different times.
+	isCutSkewed bool
 	// onLockedAppend, if set, is called when a client has buffered an append under a lock.
 	onLockedAppend func(holder *host)
 	// mayFail is set by the first fault. Until then, no call may return EIO.

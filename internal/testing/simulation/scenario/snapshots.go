@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/kivane/kivo/internal/node/fsck"
 	"github.com/kivane/kivo/internal/node/provision"
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/testing/simulation"
 	"github.com/kivane/kivo/internal/testing/simulation/virtual"
 	"github.com/kivane/kivo/internal/tools/netsim"
 	"github.com/kivane/kivo/internal/transport"
@@ -77,6 +79,7 @@ func (run *scenario) startSnapshots(seed uint64) *snapshotRun {
 	if seed%snapshotPeriod != 0 {
 		return nil
 	}
+	run.isCutSkewed = true
 	snapshots := &snapshotRun{scenario: run, random: rand.New(rand.NewPCG(seed, 2))}
 	for _, task := range append(slices.Repeat([]func(){snapshots.runChain}, chainCount), snapshots.replaceSnapshot) {
 		snapshots.taskCount++
@@ -88,6 +91,21 @@ func (run *scenario) startSnapshots(seed uint64) *snapshotRun {
 		})
 	}
 	return snapshots
+}
+
+// pickCutStall delays the coordinator's command to one shard. One node leads all logs, so without it all shards would be
+// sealed at nearly one time, and a cut would be consistent even without the freeze. The longest stalls outlast a freeze.
+func (run *scenario) pickCutStall(functionName string) time.Duration {
+	if !run.isCutSkewed || !strings.Contains(functionName, "/snapshotcut.") || rand.IntN(2) == 0 {
+		return 0
+	}
+	stall := rand.N(300 * time.Millisecond)
+	if rand.IntN(8) == 0 {
+		stall = rand.N(1800 * time.Millisecond)
+	}
+	run.trace("a command of a cut stalls for %v", stall)
+	run.outcome.Counts[simulation.StalledCutCommandCounter]++
+	return stall
 }
 
 // callAnyClient reports whether change succeeded on a random client.
@@ -200,7 +218,7 @@ func (run *snapshotRun) replaceSnapshot() {
 // stopTasks ends the chains and the creation of snapshots. It does nothing on a nil run.
 func (run *snapshotRun) stopTasks() {
 	if run != nil {
-		run.isStopping = true
+		run.isStopping, run.isCutSkewed = true, false
 	}
 }
 

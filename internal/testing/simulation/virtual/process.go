@@ -1,6 +1,10 @@
 package virtual
 
-import "time"
+import (
+	"reflect"
+	"runtime"
+	"time"
+)
 
 // processorCount is what every simulated process sees, so that no history depends on the machine.
 const processorCount = 1
@@ -10,6 +14,8 @@ type Process struct {
 	Name string
 	// GetStall, if set, returns how long a task is descheduled before it starts, or before it takes a mutex of the product.
 	GetStall func(isStarting bool) time.Duration
+	// GetGroupStall, if set, returns how long a task of WaitGroup.Go is descheduled before it calls the function with this qualified name.
+	GetGroupStall func(functionName string) time.Duration
 
 	clockOffset time.Duration
 	clockRate   float64
@@ -43,6 +49,12 @@ func (process *Process) Resume() {
 func (process *Process) stallTask(isStarting bool) {
 	if process.GetStall != nil {
 		Sleep(process.GetStall(isStarting))
+	}
+}
+
+func (process *Process) stallGroupTask(run func()) {
+	if process.GetGroupStall != nil {
+		Sleep(process.GetGroupStall(runtime.FuncForPC(reflect.ValueOf(run).Pointer()).Name()))
 	}
 }
 

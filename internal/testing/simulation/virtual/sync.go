@@ -83,6 +83,7 @@ func (group *WaitGroup) Done() { group.Add(-1) }
 func (group *WaitGroup) Go(run func()) {
 	group.Add(1)
 	Go(func() {
+		GetProcess().stallGroupTask(run)
 		run()
 		group.Done()
 	})
