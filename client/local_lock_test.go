@@ -266,3 +266,23 @@ func TestLockAfterAnotherRegionWaitsForNoTransferOfTheWriteRight(t *testing.T) {
 		}
 	})
 }
+
+func TestListLockRangesReportsTheLocksOfOneOwner(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, ctx := connectClient(t, cluster, "east"), t.Context()
+		east.save("file", nil)
+		handle, _, err := east.Inodes().Open(ctx, east.stat("file").Inode, syscall.O_RDWR)
+		require.NoError(t, err)
+		defer handle.Release()
+		for _, kind := range []client.LockKind{client.LockKindFlock, client.LockKindRecord} {
+			lock := client.Lock{Kind: kind, Owner: 1, Mode: client.LockModeExclusive, End: client.LockToEnd}
+			require.NoError(t, handle.SetLock(ctx, lock, true))
+			require.Equal(t, []client.Lock{lock}, handle.ListLockRanges(lock))
+			require.Empty(t, handle.ListLockRanges(client.Lock{Kind: kind, Owner: 2}))
+
+			lock.Mode = client.LockModeUnlock
+			require.NoError(t, handle.SetLock(ctx, lock, true))
+			require.Empty(t, handle.ListLockRanges(lock))
+		}
+	})
+}
