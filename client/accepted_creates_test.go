@@ -32,7 +32,7 @@ func (c *testClient) createInode(directory client.Inode, name string, flags int)
 // createBuffered returns a new file whose create has not committed.
 func (c *testClient) createBuffered(directory client.Inode, name string) *client.Handle {
 	c.t.Helper()
-	handle := c.createInode(directory, name, os.O_RDWR)
+	handle := c.createInode(directory, name, os.O_RDWR|os.O_TRUNC)
 	require.True(c.t, handle.IsCreateBuffered(), "the create of %s was not accepted", name)
 	return handle
 }
@@ -64,6 +64,7 @@ func TestCreateIsDurableOnReturnUnlessCloseWillSaveIt(t *testing.T) {
 		east := connectClient(t, cluster, "east")
 		for name, flags := range map[string]int{
 			"exclusive": os.O_WRONLY | os.O_EXCL, "synchronous": os.O_WRONLY | os.O_SYNC, "reader": os.O_RDONLY,
+			"appender": os.O_WRONLY | os.O_APPEND, "updater": os.O_RDWR,
 		} {
 			handle := europe.createInode(directory, name, flags)
 			require.False(t, handle.IsCreateBuffered(), name)
@@ -163,7 +164,8 @@ func TestRefusedCreateIsALossThatChangesNoOtherFile(t *testing.T) {
 		require.NoError(t, europe.Inodes().SyncDirectory(ctx, directory))
 		east.requireContent("directory/unused", []byte("europe"))
 		east.requireAbsent("directory/removed")
-		require.NoError(t, europe.Rename(ctx, "directory/taken", "directory/published"))
+		europe.requireUnpublishable("directory/taken")
+		require.NoError(t, east.Rename(ctx, "directory/taken", "directory/published"))
 		europe.requireContent("directory/published", []byte("east"))
 	})
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/kivane/kivo/internal/posix"
 )
 
-// Create creates and opens a regular file, which is durable on return. Unless flags has O_EXCL, O_SYNC or O_DSYNC, or is read-only,
-// other regions may see it only after Flush. It fails with EEXIST if the name exists, whether or not flags has O_EXCL;
+// Create creates and opens a regular file. Unless flags has O_EXCL, O_SYNC or O_DSYNC, or is read-only, it may be
+// durable and visible in other regions only after Flush. It fails with EEXIST if the name exists, whether or not flags has O_EXCL;
 // the caller then looks it up again.
 func (inodes *InodeClient) Create(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
 	handle, entry, err := inodes.createFile(ctx, directory, name, flags, initial)

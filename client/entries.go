@@ -63,6 +63,9 @@ func (inodes *InodeClient) Link(ctx context.Context, inode, directory Inode, nam
 	if err := inodes.writes.SyncInode(ctx, volume.InodeID(inode)); err != nil {
 		return Entry{}, convertError(err)
 	}
+	if err := inodes.checkLostCreate(ctx, volume.InodeID(inode)); err != nil {
+		return Entry{}, convertError(err)
+	}
 	source, err := inodes.getAttributes(ctx, metareader.Query{Inode: volume.InodeID(inode), AcceptsOutdated: true})
 	if err != nil {
 		return Entry{}, convertError(err)
@@ -86,6 +89,7 @@ func (inodes *InodeClient) addEntry(ctx context.Context, directory Inode, name s
 	}); err != nil {
 		return Entry{}, err
 	}
+	inodes.endLostName(added)
 	if entry, isLeased := inodes.LookupCached(directory, name); isLeased && entry.Inode == Inode(attributes.GetInode()) {
 		return entry, nil
 	}
@@ -101,6 +105,9 @@ func (inodes *InodeClient) Unlink(ctx context.Context, directory Inode, name str
 	inodes.commitBeforeRemoving(ctx, removed)
 	return runMutation(ctx, func(ctx context.Context) error {
 		_, err := inodes.transactions.Unlink(ctx, removed)
+		if err == nil {
+			inodes.endLostName(removed)
+		}
 		return err
 	})
 }
@@ -113,6 +120,9 @@ func (inodes *InodeClient) RemoveDirectory(ctx context.Context, directory Inode,
 	}
 	return runMutation(ctx, func(ctx context.Context) error {
 		_, err := inodes.transactions.Rmdir(ctx, removed)
+		if err == nil {
+			inodes.endLostName(removed)
+		}
 		return err
 	})
 }
@@ -139,6 +149,9 @@ func (inodes *InodeClient) Rename(ctx context.Context, oldDirectory Inode, oldNa
 			}
 		}
 		_, err := inodes.transactions.Rename(ctx, source, target, uint32(flags))
+		if err == nil {
+			inodes.endLostName(target)
+		}
 		return err
 	})
 }

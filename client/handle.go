@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"syscall"
@@ -47,7 +48,7 @@ func (inodes *InodeClient) Open(ctx context.Context, inode Inode, flags int) (*H
 		handle.descriptor.NoteEmptyFile()
 	}
 	if isTruncating {
-		if err = handle.descriptor.Truncate(ctx, 0); err != nil {
+		if err = handle.bufferTruncation(ctx, 0); err != nil {
 			handle.descriptor.Release()
 			return nil, Attributes{}, convertError(err)
 		}
@@ -104,10 +105,14 @@ func (handle *Handle) Truncate(ctx context.Context, size int64) error {
 	if err := handle.checkChange(size, 0); err != nil {
 		return err
 	}
-	if err := handle.descriptor.Truncate(ctx, uint64(size)); err != nil || !handle.isSynchronous() {
+	if err := handle.bufferTruncation(ctx, uint64(size)); err != nil || !handle.isSynchronous() {
 		return convertError(err)
 	}
 	return runUninterrupted(ctx, handle.descriptor.Sync)
+}
+
+func (handle *Handle) bufferTruncation(ctx context.Context, size uint64) error {
+	return handle.inodes.runTruncation(ctx, handle.descriptor.ID(), size, func() error { return handle.descriptor.Truncate(ctx, size) })
 }
 
 // checkChange validates a change of size bytes at offset.
@@ -128,7 +133,11 @@ func (handle *Handle) isSynchronous() bool { return handle.flags&syscall.O_DSYNC
 
 // Sync makes the file's buffered changes durable, for fsync. It is free if there are none.
 func (handle *Handle) Sync(ctx context.Context) error {
-	return convertError(handle.descriptor.Sync(ctx))
+	if err := handle.descriptor.Sync(ctx); err != nil {
+		return convertError(err)
+	}
+	lost, err := handle.inodes.findLostCreate(ctx, handle.descriptor.ID())
+	return convertError(cmp.Or(err, handle.inodes.writes.ReportLostCreate(lost)))
 }
 
 // Flush is Sync for close: it does nothing on a handle that cannot have changed the file.

@@ -56,6 +56,10 @@ func (inodes *InodeClient) LookupCached(directory Inode, name string) (Entry, bo
 	if !inodeView.IsLeased() || inodes.writes.HasAcceptedCreate(volume.ListingKey(nameView.Inode)) {
 		return Entry{}, false
 	}
+	// The name of a lost create needs the waits and records of lookupEntry.
+	if inodes.writes.LostCreates().FindByName(key) != nil {
+		return Entry{}, false
+	}
 	return Entry{Attributes: decodeLeasedAttributes(inodeView.Attributes, inodeView), NameValidUntil: getNameExpiry(nameView)}, true
 }
 
@@ -84,6 +88,7 @@ func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, nam
 		if err != nil {
 			return Entry{}, convertError(err)
 		}
+		inodes.writes.LostCreates().NoteHolder(key, view.Inode)
 		entry := Entry{NameValidUntil: getNameExpiry(view)}
 		if view.Inode == 0 {
 			return entry, syscall.ENOENT

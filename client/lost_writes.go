@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -33,11 +34,17 @@ type InheritedState struct {
 	HasUnsyncedLoss bool
 	// UnsavedSession is the session that has changed the file before its first save, or 0. See [InodeClient.CheckFirstSave].
 	UnsavedSession uint64
+	// CreatedName is the name of the file's create while that is uncommitted, or lost and not replaced since. Otherwise it is zero.
+	CreatedName Name
 }
 
 // GetInheritedState returns what a gateway passes to its successor's [InodeClient.InheritFile] if this client dies now. It does not block.
 func (inodes *InodeClient) GetInheritedState(inode Inode) InheritedState {
-	return InheritedState(inodes.writes.GetLossState(volume.InodeID(inode)))
+	state := inodes.writes.GetLossState(volume.InodeID(inode))
+	return InheritedState{
+		IsUnsettled: state.IsUnsettled, WriteToken: state.WriteToken, HasUnsyncedLoss: state.HasUnsyncedLoss, UnsavedSession: state.UnsavedSession,
+		CreatedName: Name{Directory: Inode(state.CreatedName.Inode), Name: state.CreatedName.Name},
+	}
 }
 
 // GetInheritedState is [InodeClient.GetInheritedState] for the handle's file.
@@ -47,9 +54,13 @@ func (handle *Handle) GetInheritedState() InheritedState {
 
 // InheritFile takes over the losses of a client that has died. It must precede any other call on inode, and does not block.
 func (inodes *InodeClient) InheritFile(inode Inode, state InheritedState) {
-	if state.IsUnsettled || state.HasUnsyncedLoss {
-		inodes.writes.AddLoss(volume.InodeID(inode), writeback.LossState(state))
+	inherited := writeback.LossState{
+		IsUnsettled: state.IsUnsettled, WriteToken: state.WriteToken, HasUnsyncedLoss: state.HasUnsyncedLoss, UnsavedSession: state.UnsavedSession,
 	}
+	if name := state.CreatedName; name.Directory != 0 {
+		inherited.CreatedName = volume.NameKey(volume.InodeID(name.Directory), name.Name)
+	}
+	inodes.writes.InheritLoss(volume.InodeID(inode), inherited)
 }
 
 // HasUnsyncedLoss reports whether inode has lost writes that no [Handle.Sync] has reported. It does not block.
@@ -63,10 +74,11 @@ func (inodes *InodeClient) ForgetUnsyncedLoss(inode Inode) {
 }
 
 // CheckFirstSave fails with EIO if this client has lost writes of inode before its first save, until any client saves the file
-// or a [Handle.Sync] reports the loss. A gateway then refuses readers, who might copy the file over a saved one.
-// Without such a loss it does not block.
+// or a [Handle.Sync] reports the loss. So it does for an empty file under the name of a lost create.
+// A gateway then refuses readers, who might copy the file over a saved one. Without such a loss it does not block.
 func (inodes *InodeClient) CheckFirstSave(ctx context.Context, inode Inode) error {
-	return convertError(inodes.writes.CheckFirstSave(ctx, volume.InodeID(inode)))
+	id := volume.InodeID(inode)
+	return convertError(cmp.Or(inodes.writes.CheckFirstSave(ctx, id), inodes.checkEmptyLostCreate(ctx, id)))
 }
 
 // CommitLostWritesMark waits until other clients see the mark of inode, if it has one.
@@ -85,8 +97,8 @@ func (handle *Handle) HasLostWrites() bool { return handle.descriptor.Err() != n
 
 // reportLossesBelow precedes the move of the entry name. A directory that is moved publishes the files below it.
 func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name) error {
-	if !inodes.writes.HasUnsyncedLosses() {
-		return nil
+	if err := inodes.checkLostName(ctx, name); err != nil || !inodes.writes.HasUnsyncedLosses() {
+		return err
 	}
 	moved, err := inodes.LookupName(ctx, Inode(name.Directory), name.Name)
 	if errors.Is(err, syscall.ENOENT) || err == nil && !moved.IsDirectory() {
@@ -95,10 +107,16 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 		return err
 	}
 	return inodes.writes.ReportLossesToDirectory(ctx, func(file volume.InodeID) (bool, error) {
+		first := Inode(file)
+		if lost := inodes.writes.LostCreates().FindByInode(file); lost != nil {
+			if first = Inode(lost.Name.Inode); first == moved.Inode {
+				return true, nil
+			}
+		}
 		// Concurrent moves can make the parents that are read one by one form a cycle.
-		for current, isVisited := Inode(file), map[Inode]bool{0: true, RootInode: true}; !isVisited[current]; {
+		for current, isVisited := first, map[Inode]bool{0: true, RootInode: true}; !isVisited[current]; {
 			attributes, err := inodes.GetPermissions(ctx, current)
-			if isDeleted := errors.Is(err, syscall.ESTALE); isDeleted && current == Inode(file) {
+			if isDeleted := errors.Is(err, syscall.ESTALE); isDeleted && current == first {
 				inodes.writes.ForgetLoss(file)
 			} else if err != nil && !isDeleted || attributes.Parent == moved.Inode {
 				return err == nil, err

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"syscall"
@@ -14,7 +15,8 @@ import (
 
 // A file whose writes died with a daemon must not be renamed into place. So a slot of the supervisor's
 // table stays dirty, and allocated, until the cluster has the file's changes or the mark of their loss.
-// A new daemon marks the file of every dirty slot. A slot also stays allocated until an fsync has reported its loss.
+// A new daemon marks the file of every dirty slot. A slot also stays allocated until an fsync has reported its loss,
+// and while it has the name of a lost create.
 
 // releasedFlags replaces the open flags in the slot of a file that was closed while it was dirty.
 const releasedFlags = ^uint32(0)
@@ -34,7 +36,16 @@ func (file *openFile) recordChange(isHeldBack bool) {
 	if isHeldBack || state.IsUnsettled || state.HasUnsyncedLoss {
 		file.slot.WriteToken.Store(max(file.slot.WriteToken.Load(), cmp.Or(state.WriteToken, unknownWriteToken)))
 	}
+	file.recordStateLocked(state)
+}
+
+// recordStateLocked copies the parts of state that outlast a settled change to the slot.
+func (file *openFile) recordStateLocked(state client.InheritedState) {
 	file.slot.UnsavedSession.Store(state.UnsavedSession)
+	if state.CreatedName.Directory != 0 && file.slot.CreateDirectory.Load() == 0 {
+		file.slotName.Store(state.CreatedName.Name)
+	}
+	file.slot.CreateDirectory.Store(uint64(state.CreatedName.Directory))
 }
 
 // recordUnleasedChange is recordChange for an accepted change that no lease covers.
@@ -49,7 +60,7 @@ func cleanSlot(slot *supervisor.Slot) {
 	slot.WriteToken.Store(0)
 }
 
-// recordSave follows a successful save of file, so that no slot lets the next daemon withhold the saved bytes from readers.
+// recordSave follows a successful save of file, so that no slot lets the next daemon withhold the saved bytes from readers, or refuse their name.
 func (fileSystem *fileSystem) recordSave(file *openFile) {
 	inode := fileSystem.getFileInode(file)
 	if fileSystem.inodes.HasUnsyncedLoss(inode) {
@@ -58,7 +69,7 @@ func (fileSystem *fileSystem) recordSave(file *openFile) {
 	var others []*openFile
 	fileSystem.cache.mu.Lock()
 	for _, other := range file.node.pages.files {
-		if other.slot.UnsavedSession.Load() != 0 {
+		if other.slot.UnsavedSession.Load() != 0 || other.slot.CreateDirectory.Load() != 0 {
 			others = append(others, other)
 		}
 	}
@@ -66,7 +77,7 @@ func (fileSystem *fileSystem) recordSave(file *openFile) {
 	for _, other := range others {
 		other.mu.Lock()
 		if !other.isSlotFreed {
-			other.slot.UnsavedSession.Store(fileSystem.inodes.GetInheritedState(inode).UnsavedSession)
+			other.recordStateLocked(fileSystem.inodes.GetInheritedState(inode))
 		}
 		other.mu.Unlock()
 	}
@@ -93,7 +104,7 @@ func (handler *handler) checkFirstSave(input *fuse.OpenIn, identity client.Inode
 
 // isSlotNeeded reports whether the next daemon needs slot even if its descriptor is closed.
 func isSlotNeeded(slot *supervisor.Slot) bool {
-	return slot.IsDirty.Load() || slot.HasUnsyncedLoss.Load()
+	return slot.IsDirty.Load() || slot.HasUnsyncedLoss.Load() || slot.CreateDirectory.Load() != 0
 }
 
 // retainDirtySlot ends the open file of slot if that is still needed, and reports whether it is.
@@ -212,17 +223,23 @@ func (fileSystem *fileSystem) markInheritedLosses() {
 		}
 		state.HasUnsyncedLoss = state.HasUnsyncedLoss || slot.HasUnsyncedLoss.Load()
 		state.UnsavedSession = max(state.UnsavedSession, slot.UnsavedSession.Load())
+		if directory := slot.CreateDirectory.Load(); directory != 0 {
+			state.CreatedName = client.Name{Directory: client.Inode(directory), Name: file.slotName.Load()}
+		}
 		states[inode] = state
 	}
-	for inode, state := range states {
-		fileSystem.inodes.InheritFile(inode, state)
+	// Of two lost creates of one name, the later one supersedes the other.
+	for _, inode := range slices.SortedFunc(maps.Keys(states), func(left, right client.Inode) int {
+		return cmp.Compare(states[left].WriteToken, states[right].WriteToken)
+	}) {
+		fileSystem.inodes.InheritFile(inode, states[inode])
 	}
 }
 
 // isSettled also copies the client's unsynced loss to the slot of file. The loss of a settled change is known by then.
 func (fileSystem *fileSystem) isSettled(file *openFile) bool {
 	state := fileSystem.inodes.GetInheritedState(fileSystem.getFileInode(file))
-	file.slot.UnsavedSession.Store(state.UnsavedSession)
+	file.recordStateLocked(state)
 	file.slot.HasUnsyncedLoss.Store(state.HasUnsyncedLoss)
 	return !state.IsUnsettled
 }

@@ -23,7 +23,7 @@ func (sim *simulation) newPlainCreate(directory uint64, name string) *metapb.Req
 	create := &metapb.Create{Directory: directory, Name: []byte(name), Mode: 0o644, Caller: &metapb.Caller{}}
 	write := &metapb.Write{Inode: sim.lastInode, Create: create, Fence: &metapb.WriteFence{}}
 	request := newOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})
-	request.NeedsFirstLease, request.AllowsAcceptance = true, true
+	request.NeedsFirstLease, request.AllowsAcceptance, request.AllowsUncommittedAcceptance = true, true, true
 	return request
 }
 

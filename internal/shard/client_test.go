@@ -102,7 +102,7 @@ func (client *modelClient) attachTo(region volume.Region) {
 	for _, id := range slices.Sorted(maps.Keys(client.calls)) {
 		resent := client.calls[id].request.CloneVT()
 		if resent.NeedsFirstLease {
-			resent.NeedsFirstLease, resent.AllowsAcceptance = false, false
+			resent.NeedsFirstLease, resent.AllowsAcceptance, resent.AllowsUncommittedAcceptance = false, false, false
 			resent.GetOperation().AcceptanceIndex = client.calls[id].acceptance.GetIndex()
 		}
 		client.attachment.Serve(resent)

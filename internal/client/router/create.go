@@ -13,11 +13,14 @@ type CreateListener interface {
 	HandleAcceptance(attributes *metapb.Attributes)
 }
 
+// CreateOptions holds the fields of metapb.Request that have the same names.
+type CreateOptions struct{ AllowsAcceptance, AllowsUncommittedAcceptance bool }
+
 // SubmitCreate is Submit for a create that asks for the lease of its file.
 func (session *Session) SubmitCreate(
-	shard volume.ShardID, operation *metapb.Operation, allowsAcceptance bool, listener CreateListener, callback func(Reply),
+	shard volume.ShardID, operation *metapb.Operation, options CreateOptions, listener CreateListener, callback func(Reply),
 ) (sequence uint64, err error) {
-	message := &metapb.Request{NeedsFirstLease: true, AllowsAcceptance: allowsAcceptance}
+	message := &metapb.Request{NeedsFirstLease: true, AllowsAcceptance: options.AllowsAcceptance, AllowsUncommittedAcceptance: options.AllowsUncommittedAcceptance}
 	return session.submitRequest(shard, operation, &request{message: message, callback: callback, createListener: listener})
 }
 
@@ -25,7 +28,7 @@ func (session *Session) SubmitCreate(
 func (resent *request) prepareResend() {
 	if resent.createListener != nil {
 		resent.createListener, resent.message = nil, resent.message.CloneVT()
-		resent.message.NeedsFirstLease, resent.message.AllowsAcceptance = false, false
+		resent.message.NeedsFirstLease, resent.message.AllowsAcceptance, resent.message.AllowsUncommittedAcceptance = false, false, false
 		resent.message.GetOperation().AcceptanceIndex = resent.acceptanceIndex
 	}
 }

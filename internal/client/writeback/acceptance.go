@@ -23,8 +23,11 @@ var errCreateRefused = errors.New("the create was accepted before a failure, and
 // creation is the part of a commit that creates its file. File.mu guards its fields.
 type creation struct {
 	*metapb.Create
+	name  volume.Key
 	file  *File
 	owner *commit
+	// mayPrecedeCommit is set if the acceptance may come before the commit, so that the create can still be lost.
+	mayPrecedeCommit bool
 	// accepted is nil unless the create may be accepted. It is closed when attributes is set.
 	accepted   chan struct{}
 	attributes *metapb.Attributes
@@ -91,10 +94,16 @@ func (created *creation) isAccepted() bool {
 
 // finishLocked accepts a nil receiver.
 func (created *creation) finishLocked(err error) {
-	if created.getAcceptedAttributes() != nil {
-		created.file.table.config.Leases.ResumeRequests(created.file.id)
-		created.file.table.acceptedCreates.remove(created, err)
+	if created.getAcceptedAttributes() == nil {
+		return
 	}
+	table := created.file.table
+	// A caller that finds no create to wait for must find its loss.
+	if err != nil && created.mayPrecedeCommit {
+		table.lostCreates.add(created.name, created.file.id)
+	}
+	table.config.Leases.ResumeRequests(created.file.id)
+	table.acceptedCreates.remove(created, err)
 }
 
 // getAcceptedCreateLocked returns the file's create while it is accepted and unfinished, and otherwise nil.
@@ -103,6 +112,26 @@ func (file *File) getAcceptedCreateLocked() *commit {
 		return first
 	}
 	return nil
+}
+
+// getUncommittedCreateLocked is getAcceptedCreateLocked for a create that can still be lost.
+func (file *File) getUncommittedCreateLocked() *commit {
+	if accepted := file.getAcceptedCreateLocked(); accepted != nil && accepted.create.mayPrecedeCommit {
+		return accepted
+	}
+	return nil
+}
+
+// waitForCreate waits while the file's create can still be lost. It fails only if ctx ends.
+func (descriptor *Descriptor) waitForCreate(ctx context.Context) error {
+	file := descriptor.file
+	if !file.table.HasAcceptedCreate(volume.InodeKey(file.id)) {
+		return nil
+	}
+	file.mu.Lock()
+	uncommitted := file.getUncommittedCreateLocked()
+	file.mu.Unlock()
+	return uncommitted.waitForEnd(ctx)
 }
 
 // HoldFirstLease keeps the lease of the file until the pin is released. It returns nil unless its create is accepted and unfinished.
@@ -134,8 +163,7 @@ type acceptedCreateTable struct {
 }
 
 func (created *creation) listKeys() [3]volume.Key {
-	name := getNameKey(created.Create)
-	return [...]volume.Key{name, volume.ListingKey(name.Inode), volume.InodeKey(created.file.id)}
+	return [...]volume.Key{created.name, volume.ListingKey(created.name.Inode), volume.InodeKey(created.file.id)}
 }
 
 func (table *acceptedCreateTable) add(created *creation) {
@@ -172,7 +200,7 @@ func (table *acceptedCreateTable) listCommits(key volume.Key) []*commit {
 	return slices.Clone(table.byKey[key])
 }
 
-// HasAcceptedCreate reports whether WaitForCreates would wait.
+// HasAcceptedCreate reports whether an accepted create of key is unfinished.
 func (table *Table) HasAcceptedCreate(key volume.Key) bool {
 	creates := &table.acceptedCreates
 	if creates.count.Load() == 0 {
@@ -183,12 +211,16 @@ func (table *Table) HasAcceptedCreate(key volume.Key) bool {
 	return len(creates.byKey[key]) > 0
 }
 
-// WaitForCreates waits for the creates that have returned, and that change a name, a listing or an inode. It fails only if ctx ends.
+// WaitForCreates waits for the creates that have returned, and that change a name, a listing or an inode.
+// If that of a name was lost, it also waits for its mark, which must precede the client's next use of the name.
 func (table *Table) WaitForCreates(ctx context.Context, key volume.Key) error {
 	for _, create := range table.acceptedCreates.listCommits(key) {
 		if err := create.waitForEnd(ctx); err != nil {
 			return err
 		}
+	}
+	if lost := table.lostCreates.FindByName(key); lost != nil {
+		return table.marks.Commit(ctx, lost.Inode)
 	}
 	return nil
 }

@@ -9,33 +9,46 @@ import (
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // Create submits create with createTime as the file's times, and returns a descriptor of the new file. It fails with EEXIST if the
 // name exists. It waits for the commit, unless a replica accepts the create. That is possible only where close will wait for it.
 func (table *Table) Create(ctx context.Context, create *metapb.Create, createTime time.Time, openFlags int) (*Descriptor, error) {
+	name := getNameKey(create)
+	create.ContinuesName = openFlags&(syscall.O_TRUNC|syscall.O_EXCL) == 0
+	earlier := table.lostCreates.FindByName(name)
 	for attempt := 1; ; attempt++ {
 		// The shard may refuse a create whose acceptance was lost on the way. That has had no effect.
-		descriptor, err := table.attemptCreate(ctx, create, createTime, openFlags)
+		descriptor, err := table.attemptCreate(ctx, &creation{Create: create, name: name}, createTime, openFlags)
+		if err == nil && create.ContinuesName {
+			table.lostCreates.NoteHolder(name, descriptor.ID())
+		} else if err == nil {
+			table.EndLostCreate(earlier)
+		}
 		if !errors.Is(err, errLeaseExpired) || attempt == maxCommitAttemptCount {
 			return descriptor, err
 		}
 	}
 }
 
-func (table *Table) attemptCreate(ctx context.Context, create *metapb.Create, createTime time.Time, openFlags int) (*Descriptor, error) {
+// canShareFile reports whether an open with openFlags is meant to use one file together with other clients, by appends or by
+// reading what they write. It must not return before its inode is decided, because no descriptor is moved to the winner of a race.
+func canShareFile(openFlags int) bool {
+	return openFlags&syscall.O_APPEND != 0 || openFlags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDWR
+}
+
+func (table *Table) attemptCreate(ctx context.Context, created *creation, createTime time.Time, openFlags int) (*Descriptor, error) {
 	session, err := table.config.GetSession()
 	if err != nil {
 		return nil, err
 	}
-	inode, err := session.NewInode(ctx, volume.InodeID(create.GetDirectory()).Shard())
+	inode, err := session.NewInode(ctx, created.name.Inode.Shard())
 	if err != nil {
 		return nil, err
 	}
-	created, isWriter := &creation{Create: create}, openFlags&syscall.O_ACCMODE != syscall.O_RDONLY
-	if isWriter && !create.GetIsExclusive() && openFlags&syscall.O_DSYNC == 0 {
-		created.accepted = make(chan struct{})
+	isWriter := openFlags&syscall.O_ACCMODE != syscall.O_RDONLY
+	if isWriter && !created.GetIsExclusive() && openFlags&syscall.O_DSYNC == 0 {
+		created.accepted, created.mayPrecedeCommit = make(chan struct{}), !canShareFile(openFlags)
 	}
 	descriptor, err := table.Open(inode, isWriter, func(bool) error {
 		file := table.findFile(inode)

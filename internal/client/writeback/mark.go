@@ -28,6 +28,8 @@ type LossState struct {
 	HasUnsyncedLoss bool
 	// UnsavedSession is the session of the file's changes if none has been saved since it was empty, and otherwise 0.
 	UnsavedSession uint64
+	// CreatedName is the name of the file's create while that is uncommitted or a LostCreate, and otherwise zero.
+	CreatedName volume.Key
 }
 
 // GetLossState never waits.
@@ -43,6 +45,27 @@ func (table *Table) GetLossState(inode volume.InodeID) LossState {
 		WriteToken:      file.origin.token,
 		HasUnsyncedLoss: table.HasUnsyncedLoss(inode),
 		UnsavedSession:  file.getUnsavedSessionLocked(),
+		CreatedName:     file.getCreatedNameLocked(),
+	}
+}
+
+func (file *File) getCreatedNameLocked() volume.Key {
+	if uncommitted := file.getUncommittedCreateLocked(); uncommitted != nil {
+		return uncommitted.create.name
+	}
+	if lost := file.table.lostCreates.FindByInode(file.id); lost != nil {
+		return lost.Name
+	}
+	return volume.Key{}
+}
+
+// InheritLoss takes over the losses that a client that has died has left of inode.
+func (table *Table) InheritLoss(inode volume.InodeID, state LossState) {
+	if state.CreatedName != (volume.Key{}) {
+		table.lostCreates.add(state.CreatedName, inode)
+	}
+	if state.IsUnsettled || state.HasUnsyncedLoss {
+		table.AddLoss(inode, state)
 	}
 }
 
@@ -89,9 +112,25 @@ func (table *Table) sendMark(inode volume.InodeID, token uint64) error {
 	if token != lostwrites.UnknownToken {
 		write.Fence = &metapb.WriteFence{Token: token}
 	}
+	// The create of the file may be failing with the lost changes.
+	if err := table.WaitForCreates(context.Background(), volume.InodeKey(inode)); err != nil {
+		return err
+	}
+	lost := table.lostCreates.FindByInode(inode)
+	if lost != nil {
+		write.LostCreate = &metapb.Create{Directory: uint64(lost.Name.Inode), Name: []byte(lost.Name.Name)}
+	}
 	session, _ := table.config.GetSession()
-	_, err := table.executeWrite(context.Background(), session, write)
-	return err
+	result, err := table.executeWrite(context.Background(), session, write)
+	switch errno := syscall.Errno(result.GetErrno()); {
+	case lost == nil || err != nil && errno != syscall.ENOENT && errno != syscall.EEXIST:
+		return err
+	case result == nil || result.Inode == uint64(inode): // The directory is gone, or the create has committed after all.
+		table.lostCreates.remove(lost)
+	default:
+		table.lostCreates.NoteHolder(lost.Name, volume.InodeID(result.Inode))
+	}
+	return nil
 }
 
 // storedMark is what the shard knows of a file's lost writes.
@@ -118,5 +157,5 @@ func (table *Table) readMark(ctx context.Context, inode volume.InodeID) (storedM
 
 func (table *Table) isComplete(ctx context.Context, inode volume.InodeID) (bool, error) {
 	mark, err := table.readMark(ctx, inode)
-	return err == nil && !mark.isSet, err
+	return err == nil && !mark.isSet && table.lostCreates.FindByInode(inode) == nil, err
 }

@@ -39,7 +39,8 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 		file.handleReply(submitted, operation, stamp, reply)
 	}
 	if created := submitted.create; created != nil {
-		return submitted.session.SubmitCreate(file.id.Shard(), operation, created.accepted != nil, created, onReply)
+		options := router.CreateOptions{AllowsAcceptance: created.accepted != nil, AllowsUncommittedAcceptance: created.mayPrecedeCommit}
+		return submitted.session.SubmitCreate(file.id.Shard(), operation, options, created, onReply)
 	}
 	return submitted.session.Submit(file.id.Shard(), operation, onReply)
 }
@@ -84,7 +85,9 @@ func (table *Table) executeWrite(ctx context.Context, session *router.Session, w
 	stamp := metadata.Cache().NewStamp()
 	response, err := session.Execute(ctx, inode.Shard(), newWriteOperation(write), func(reply router.Reply) {
 		if !write.IsWriterUpdate() {
-			metadata.InstallResult(reply, stamp, volume.InodeKey(inode))
+			// The mark of a lost create can change another inode.
+			changed := cmp.Or(volume.InodeID(reply.Response.GetResult().GetNamespace().GetInode()), inode)
+			metadata.InstallResult(reply, stamp, volume.InodeKey(changed))
 		}
 	})
 	result := response.GetResult().GetNamespace()

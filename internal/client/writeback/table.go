@@ -74,6 +74,7 @@ type Table struct {
 	goroutines      sync.WaitGroup
 	marks           *lostwrites.Marker
 	acceptedCreates acceptedCreateTable
+	lostCreates     *LostCreates
 	// isStopped is set by StopChanges, and closed is closed by Close.
 	isStopped atomic.Bool
 	closed    chan struct{}
@@ -99,6 +100,7 @@ func NewTable(config Config) *Table {
 		dirtyFiles:     make(map[*File]struct{}),
 		unsyncedLosses: make(map[volume.InodeID]*loss),
 		fences:         make(map[*writelease.Lease]*pinFence),
+		lostCreates:    newLostCreates(),
 		closed:         make(chan struct{}),
 	}
 	table.acceptedCreates.byKey, table.acceptedCreates.failures = map[volume.Key][]*commit{}, map[volume.InodeID]error{}

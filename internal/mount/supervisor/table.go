@@ -56,6 +56,8 @@ type tableLayout struct {
 	nodes    nodeLayout
 	requests requestLayout
 	resume   resumeLayout
+	// slotNames is apart from slots, which the watchdog scans.
+	slotNames [MaxHandleCount]SlotName
 }
 
 // Slot describes one open file.
@@ -74,9 +76,23 @@ type Slot struct {
 	WriteToken atomic.Uint64
 	// UnsavedSession is client.InheritedState.UnsavedSession.
 	UnsavedSession atomic.Uint64
+	// CreateDirectory is the directory of client.InheritedState.CreatedName. Unless it is 0, the slot's SlotName is set, and the slot outlives its descriptor.
+	CreateDirectory atomic.Uint64
 	// pageDeadline is when the kernel must stop serving the node's pages, or 0 if it has none.
 	pageDeadline atomic.Int64
 }
+
+// SlotName is the name of client.InheritedState.CreatedName.
+type SlotName struct {
+	size  uint8
+	bytes [unix.NAME_MAX]byte
+}
+
+// Store must precede the store of Slot.CreateDirectory.
+func (name *SlotName) Store(value string) { name.size = uint8(copy(name.bytes[:], value)) }
+
+// Load returns the value of the last Store.
+func (name *SlotName) Load() string { return string(name.bytes[:name.size]) }
 
 // NewHandleTable creates an empty table. Unused slots take no memory.
 func NewHandleTable() (*HandleTable, error) {
@@ -137,6 +153,9 @@ func (table *HandleTable) GetSlots() []Slot {
 	return table.layout.slots[:table.layout.slotCount.Load()]
 }
 
+// GetSlotName returns the name that belongs to the slot at index.
+func (table *HandleTable) GetSlotName(index int) *SlotName { return &table.layout.slotNames[index] }
+
 // AddSlot returns the index of a slot that has never been used, or false if
 // the table is full. Calls must not be concurrent.
 func (table *HandleTable) AddSlot() (int, bool) {
@@ -186,6 +205,7 @@ func (slot *Slot) Free() {
 	slot.HasUnsyncedLoss.Store(false)
 	slot.WriteToken.Store(0)
 	slot.UnsavedSession.Store(0)
+	slot.CreateDirectory.Store(0)
 	slot.ClearPageDeadline()
 	slot.NodeID.Store(0)
 }

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/client/txn"
+	"github.com/kivane/kivo/internal/client/writeback"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// newLostCreateError returns nil if lost is nil.
+func newLostCreateError(lost *writeback.LostCreate) error {
+	if lost == nil {
+		return nil
+	}
+	return fmt.Errorf("this client has lost a create of %q in directory %d, and has not replaced that file since", lost.Name.Name, lost.Name.Inode)
+}
+
+// checkLostName precedes the move of the entry name. It fails if this client has lost a create of that name.
+func (inodes *InodeClient) checkLostName(ctx context.Context, name txn.Name) error {
+	if err := inodes.writes.WaitForCreates(ctx, getKey(name)); err != nil {
+		return err
+	}
+	return newLostCreateError(inodes.writes.LostCreates().FindByName(getKey(name)))
+}
+
+// endLostName follows a call that has removed the entry name, or has given it another inode.
+func (inodes *InodeClient) endLostName(name txn.Name) {
+	inodes.writes.EndLostCreate(inodes.writes.LostCreates().FindByName(getKey(name)))
+}
+
+// findLostCreate returns the lost create whose name now holds inode, or nil. It blocks only if that name has held inode before.
+func (inodes *InodeClient) findLostCreate(ctx context.Context, inode volume.InodeID) (*writeback.LostCreate, error) {
+	lost := inodes.writes.LostCreates().FindByHolder(inode)
+	if lost == nil {
+		return nil, nil
+	}
+	switch entry, err := inodes.LookupName(ctx, Inode(lost.Name.Inode), lost.Name.Name); {
+	case err == nil && entry.Inode == Inode(inode):
+		return lost, nil
+	case err == nil || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE):
+		return nil, nil
+	default:
+		return nil, err
+	}
+}
+
+// checkLostCreate precedes a link of inode. It fails if inode has the name of a create that this client has lost.
+func (inodes *InodeClient) checkLostCreate(ctx context.Context, inode volume.InodeID) error {
+	lost, err := inodes.findLostCreate(ctx, inode)
+	if err != nil {
+		return err
+	}
+	return newLostCreateError(lost)
+}
+
+// checkEmptyLostCreate is CheckFirstSave for an empty file that has the name of a lost create.
+func (inodes *InodeClient) checkEmptyLostCreate(ctx context.Context, inode volume.InodeID) error {
+	lost, err := inodes.findLostCreate(ctx, inode)
+	if lost == nil || !inodes.writes.HasUnsyncedLoss(lost.Inode) {
+		return err
+	}
+	if attributes, err := inodes.GetAttributes(ctx, Inode(inode)); err != nil || attributes.Size > 0 {
+		return err
+	}
+	return writeback.ErrNeverSaved
+}
+
+// runTruncation calls truncate, which sets the size of inode. A size of 0 replaces the content that a lost create of its name has left.
+func (inodes *InodeClient) runTruncation(ctx context.Context, inode volume.InodeID, size uint64, truncate func() error) error {
+	if size > 0 {
+		return truncate()
+	}
+	lost, err := inodes.findLostCreate(ctx, inode)
+	if err != nil {
+		return err
+	}
+	// A loss of the truncation marks inode itself.
+	if err = truncate(); err == nil {
+		inodes.writes.EndLostCreate(lost)
+	}
+	return err
+}
