@@ -151,6 +151,7 @@ func (client *Client) Close(ctx context.Context) (err error) {
 // A call on an inode that no longer exists fails with ESTALE.
 type InodeClient struct {
 	clusterID    string
+	scope        volume.Scope
 	pool         *transport.Pool
 	router       *router.Router
 	chunks       *chunkclient.Client
@@ -199,6 +200,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 
 	inodes := &InodeClient{
 		clusterID: endpoint.Cluster.ID,
+		scope:     endpoint.Credentials.Identity().GetScope(),
 		pool:      transport.NewPool(endpoint, getClusterMap),
 		cache:     metacache.New(options.CacheSize / 2),
 		notifier:  newNotifier(options.Observer),
@@ -270,7 +272,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 // getWritableSession returns the current session, and the reason if changes are refused.
 func (inodes *InodeClient) getWritableSession() (*router.Session, error) {
 	session := inodes.router.Session()
-	return session, cmp.Or(session.Err(), inodes.locks.CheckWritable())
+	return session, cmp.Or(inodes.checkWritableScope(), session.Err(), inodes.locks.CheckWritable())
 }
 
 func (inodes *InodeClient) close(ctx context.Context) error {

@@ -92,6 +92,9 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 	if !handle.isAccessModeSufficient(lock) {
 		return syscall.EBADF
 	}
+	if err := handle.inodes.checkWritableScope(); err != nil && lock.Mode == LockModeExclusive {
+		return err
+	}
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
 	if locks.HoldsMoreThan(target, lock.Owner, bytes) {
 		if err := handle.prepareUnlock(ctx, lock); err != nil {

@@ -26,7 +26,7 @@ func newCertCommand(global *globalOptions) *cobra.Command {
 	cert := &certOptions{global: global}
 	command := &cobra.Command{
 		Use:   "cert",
-		Short: "Issue and rotate certificates",
+		Short: "Issue, rotate and revoke certificates",
 		Long: `Issue and rotate certificates in the directory of admin.yaml, which "kivo init" wrote.
 Running nodes and mounts use replaced files for their next connections, without a restart.
 To replace the authority, run add-ca, renew and retire-ca, and copy the files to all hosts after each.`,
@@ -35,6 +35,8 @@ To replace the authority, run add-ca, renew and retire-ca, and copy the files to
 	command.PersistentFlags().DurationVar(&cert.validity, "validity", pki.DefaultValidity, "lifetime of new certificates")
 	command.AddCommand(
 		cert.newIssueCommand(),
+		cert.newListCommand(),
+		cert.newRevokeCommand(),
 		cert.newRotationCommand("renew", "Replace every key and certificate", "tls.key and tls.crt", (*provision.Directory).RenewCertificates),
 		cert.newRotationCommand("add-ca", "Create a new signing authority, and keep trusting the earlier ones", "ca.crt", (*provision.Directory).AddAuthority),
 		cert.newRotationCommand("retire-ca", "Stop trusting the earlier authorities and their certificates", "ca.crt", (*provision.Directory).RetireAuthorities),
@@ -55,6 +57,7 @@ func (cert *certOptions) openDirectory() (*provision.Directory, error) {
 
 func (cert *certOptions) newIssueCommand() *cobra.Command {
 	var region, role string
+	var isReadOnly bool
 	command := &cobra.Command{
 		Use:     "issue NAME",
 		Short:   "Write the configuration and certificate of a further client or administrator",
@@ -69,7 +72,8 @@ func (cert *certOptions) newIssueCommand() *cobra.Command {
 			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 				return errors.Join(fmt.Errorf("%s already exists", path), err)
 			}
-			if err := directory.WriteClient(arguments[0], pki.Role(role), config.Client{Region: region}); err != nil {
+			identity := pki.Identity{Role: pki.Role(role), Name: arguments[0], IsReadOnly: isReadOnly}
+			if err := directory.WriteIdentity(identity, config.Client{Region: region}); err != nil {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), path)
@@ -78,6 +82,7 @@ func (cert *certOptions) newIssueCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&region, "region", "", "region in which the client runs")
 	command.Flags().StringVar(&role, "role", string(pki.RoleClient), "client or admin")
+	command.Flags().BoolVar(&isReadOnly, "read-only", false, "make the nodes refuse the client's changes and exclusive locks")
 	return command
 }
 

@@ -167,6 +167,10 @@ func (options *mountOptions) complete(global *globalOptions) (err error) {
 			}
 		}
 	}
+	// The daemon reports a configuration that cannot be loaded.
+	if endpoint, err := global.loadEndpoint(); err == nil && endpoint.Credentials.Identity().IsReadOnly {
+		options.isReadOnly = true
+	}
 	hostName, err := os.Hostname()
 	options.name = cmp.Or(options.name, hostName+":"+options.mountPoint)
 	return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -31,9 +32,20 @@ type sessionRow struct {
 	OpenedAt      time.Time `json:"opened_at"`
 	IdleSeconds   float64   `json:"idle_seconds"`
 	HoldsMoveLock bool      `json:"holds_move_lock"`
+	// Certificate, CertificateID and Address are empty for a session that opened before cluster version 4.
+	Certificate   string `json:"certificate,omitempty"`
+	CertificateID string `json:"certificate_id,omitempty"`
+	Address       string `json:"address,omitempty"`
 	// Version is the client's build, if it reports one. SupportedVersion is 0 while the control leader does not know it.
 	Version          string `json:"version,omitempty"`
 	SupportedVersion uint32 `json:"supported_cluster_version,omitempty"`
+}
+
+func (row sessionRow) formatCertificate() string {
+	if row.CertificateID == "" {
+		return "unknown"
+	}
+	return fmt.Sprintf("%s (%s)", row.Certificate, row.CertificateID)
 }
 
 func (row sessionRow) formatVersion() string {
@@ -52,7 +64,7 @@ func newSessionsCommand(global *globalOptions) *cobra.Command {
 		Use:   "sessions",
 		Short: "List the connected clients",
 		Long: `List the client sessions. IDLE is the time since the last renewal; a session expires at 10 s.
-VERSION is the latest cluster version that the client supports, and its build.`,
+ADDRESS is where the session was opened from, as a node saw it. VERSION is the latest cluster version that the client supports, and its build.`,
 		Example: "  kivo sessions\n  kivo sessions --json | jq '.[] | select(.region == \"west\")'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -68,11 +80,11 @@ VERSION is the latest cluster version that the client supports, and its build.`,
 				return printJSON(command, rows)
 			}
 			table := newTable(command.OutOrStdout())
-			fmt.Fprintln(table, "SESSION\tSTATE\tREGION\tHOST\tMOUNT\tOPENED\tIDLE\tVERSION")
+			fmt.Fprintln(table, "SESSION\tSTATE\tREGION\tHOST\tMOUNT\tOPENED\tIDLE\tCERTIFICATE\tADDRESS\tVERSION")
 			for _, row := range rows {
-				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%.1fs\t%s\n",
+				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%.1fs\t%s\t%s\t%s\n",
 					row.Session, row.State, row.Region, row.Host, row.Mount, row.OpenedAt.Format(time.RFC3339), row.IdleSeconds,
-					row.formatVersion())
+					row.formatCertificate(), cmp.Or(row.Address, "unknown"), row.formatVersion())
 			}
 			return table.Flush()
 		},
@@ -94,15 +106,16 @@ func (admin sessionAdmin) listSessionRows(ctx context.Context) ([]sessionRow, er
 	rows := []sessionRow{}
 	for _, session := range response.GetSessions() {
 		record := session.GetRecord()
-		client := record.GetOpening().GetClient()
+		client, caller := record.GetOpening().GetClient(), record.GetOpening().GetCaller()
 		rows = append(rows, sessionRow{
 			sessionClient: sessionClient{
 				Session: record.GetId(), Region: admin.regions[client.GetRegion()],
 				Host: escapeText(client.GetHostName()), Mount: escapeText(client.GetMountName()),
 			},
-			State:         strings.ToLower(strings.TrimPrefix(record.GetState().String(), "SESSION_STATE_")),
-			OpenedAt:      time.Unix(record.GetOpening().GetUnixTime(), 0).UTC(),
-			IdleSeconds:   time.Duration(session.GetIdleNanoseconds()).Round(time.Millisecond).Seconds(),
+			State:       strings.ToLower(strings.TrimPrefix(record.GetState().String(), "SESSION_STATE_")),
+			OpenedAt:    time.Unix(record.GetOpening().GetUnixTime(), 0).UTC(),
+			IdleSeconds: time.Duration(session.GetIdleNanoseconds()).Round(time.Millisecond).Seconds(),
+			Certificate: escapeText(caller.GetCertificateName()), CertificateID: caller.GetCertificateId(), Address: caller.GetAddress(),
 			HoldsMoveLock: record.GetId() == response.GetMoveLockHolder(),
 			Version:       escapeText(session.GetBuild().GetVersion()), SupportedVersion: session.GetBuild().GetSupportedVersion(),
 		})

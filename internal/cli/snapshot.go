@@ -65,7 +65,7 @@ before the command. Changes pause for about two commits. Every shard must have a
 		Example: "  kivo snapshot create before-upgrade",
 		Args:    cobra.MatchAll(cobra.ExactArgs(1), checkSnapshotNames),
 	}
-	setSnapshotAction(global, command, func(call *snapshotCall, arguments []string) error {
+	setAdminAction(global, command, func(call *adminCall, arguments []string) error {
 		request := &controlpb.CreateSnapshotRequest{Name: arguments[0], Nonce: max(rand.Uint64(), 1)}
 		record, err := callSnapshots(call, controlpb.SnapshotsClient.CreateSnapshot, request)
 		if err != nil {
@@ -86,7 +86,7 @@ a later one nor the volume. Deleting the oldest snapshot frees that much. Only a
 		Example: "  kivo snapshot list",
 		Args:    cobra.NoArgs,
 	}
-	setSnapshotAction(global, command, func(call *snapshotCall, _ []string) error {
+	setAdminAction(global, command, func(call *adminCall, _ []string) error {
 		list, err := callSnapshots(call, controlpb.SnapshotsClient.ListSnapshots,
 			&controlpb.ListSnapshotsRequest{IncludesRetainedSizes: call.isAdmin})
 		if err != nil {
@@ -124,7 +124,7 @@ func newSnapshotDeleteCommand(global *globalOptions) *cobra.Command {
 		Example: "  kivo snapshot delete before-upgrade",
 		Args:    cobra.MatchAll(cobra.ExactArgs(1), checkSnapshotNames),
 	}
-	setSnapshotAction(global, command, func(call *snapshotCall, arguments []string) error {
+	setAdminAction(global, command, func(call *adminCall, arguments []string) error {
 		list, err := callSnapshots(call, controlpb.SnapshotsClient.ListSnapshots, &controlpb.ListSnapshotsRequest{})
 		if err != nil {
 			return err

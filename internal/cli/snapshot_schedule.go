@@ -63,7 +63,7 @@ multiple of the interval in UTC. After each one, it deletes those of the schedul
 	}
 	command.Flags().DurationVar(&interval, "every", 0, "`interval` between two snapshots, such as 15m or 24h")
 	command.Flags().IntVar(&keepCount, "keep", 0, "`count` of snapshots to keep")
-	setSnapshotAction(global, command, func(call *snapshotCall, arguments []string) error {
+	setAdminAction(global, command, func(call *adminCall, arguments []string) error {
 		schedule := &controlpb.SnapshotSchedule{
 			Name: arguments[0], IntervalSeconds: uint64(interval / time.Second), KeepCount: uint32(keepCount),
 		}
@@ -78,7 +78,7 @@ multiple of the interval in UTC. After each one, it deletes those of the schedul
 
 func newScheduleListCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the schedules", Example: "  kivo snapshot schedule list", Args: cobra.NoArgs}
-	setSnapshotAction(global, command, func(call *snapshotCall, _ []string) error {
+	setAdminAction(global, command, func(call *adminCall, _ []string) error {
 		list, err := callSnapshots(call, controlpb.SnapshotsClient.ListSnapshots, &controlpb.ListSnapshotsRequest{})
 		if err != nil {
 			return err
@@ -111,7 +111,7 @@ func newScheduleDeleteCommand(global *globalOptions) *cobra.Command {
 		Example: "  kivo snapshot schedule delete hourly",
 		Args:    cobra.MatchAll(cobra.ExactArgs(1), checkScheduleName),
 	}
-	setSnapshotAction(global, command, func(call *snapshotCall, arguments []string) error {
+	setAdminAction(global, command, func(call *adminCall, arguments []string) error {
 		name := arguments[0]
 		list, err := callSnapshots(call, controlpb.SnapshotsClient.ListSnapshots, &controlpb.ListSnapshotsRequest{})
 		if err != nil {

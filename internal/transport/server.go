@@ -32,6 +32,7 @@ type Server struct {
 	roles     map[string][]pki.Role
 	callCosts map[string]int
 	streams   map[string]streamMethod
+	guard     Guard
 	// ctx ends at Stop. goroutines are those of the dedicated streams.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -66,6 +67,12 @@ func NewServer(endpoint Endpoint) *Server {
 
 // Allow returns a registrar whose services accept only callers with one of roles.
 func (server *Server) Allow(roles ...pki.Role) grpc.ServiceRegistrar { return registrar{server, roles} }
+
+// Guard returns a gRPC status unless identity, whose role is allowed, may call the method with this full name.
+type Guard func(ctx context.Context, identity pki.Identity, method string) error
+
+// SetGuard makes each call pass guard. It must precede Serve.
+func (server *Server) SetGuard(guard Guard) { server.guard = guard }
 
 type registrar struct {
 	server *Server
@@ -120,7 +127,10 @@ func (server *Server) authorizeCall(ctx context.Context, method string) error {
 	if err := server.admitCall(ctx, service); err != nil {
 		return err
 	}
-	return RequireRole(ctx, server.roles[service]...)
+	if err := RequireRole(ctx, server.roles[service]...); err != nil || server.guard == nil {
+		return err
+	}
+	return server.guard(ctx, PeerIdentity(ctx), method)
 }
 
 func getHeader(ctx context.Context, name string) string {

@@ -80,7 +80,7 @@ func encodeCertificate(der []byte) []byte {
 // Issue creates a key and a certificate for identity. Only node certificates can authenticate a server.
 func (authority *Authority) Issue(identity Identity, validity time.Duration) (KeyPair, error) {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: identity.Name},
+		Subject:     pkix.Name{CommonName: identity.Name, SerialNumber: identity.CertificateID},
 		URIs:        []*url.URL{identity.formatURI()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

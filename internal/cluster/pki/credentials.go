@@ -31,6 +31,8 @@ type Credentials struct {
 	loadTime time.Time
 	// loggedFailure is the failure of the last reload, or empty.
 	loggedFailure string
+	// watches holds those of the established connections.
+	watches map[*PeerWatch]struct{}
 }
 
 // readFunc returns the files that it could read, also with an error.
@@ -69,7 +71,7 @@ func newCredentials(clusterID string, read readFunc) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{identity: current.identity, read: read, current: current, loadTime: time.Now()}, nil
+	return &Credentials{identity: current.identity, read: read, current: current, loadTime: time.Now(), watches: map[*PeerWatch]struct{}{}}, nil
 }
 
 // loadMaterial returns previous if the files are unchanged.
@@ -108,7 +110,7 @@ func (current *material) replaceAuthorities(authorityFile []byte) *material {
 	return &replaced
 }
 
-// Identity returns the subject of the certificate. Rotation cannot change its role or node.
+// Identity returns the subject of the certificate. Rotation cannot change its role, node or scope.
 func (credentials *Credentials) Identity() Identity { return credentials.identity }
 
 // Expiry returns the end of the validity of the current certificate.
@@ -130,8 +132,9 @@ func (credentials *Credentials) reload() *material {
 	if err == nil {
 		loaded, err = loadMaterial(credentials.identity.ClusterID, authorities, pair, credentials.current)
 	}
-	if err == nil && (loaded.identity.Role != credentials.identity.Role || loaded.identity.Node != credentials.identity.Node) {
-		err = fmt.Errorf("new certificate is for %s, not for %s", loaded.identity, credentials.identity)
+	if err == nil && (loaded.identity.Role != credentials.identity.Role || loaded.identity.Node != credentials.identity.Node ||
+		loaded.identity.GetScope() != credentials.identity.GetScope()) {
+		err = fmt.Errorf("new certificate is for %s, not for %s with the same scope", loaded.identity, credentials.identity)
 	}
 	if err == nil {
 		credentials.current, credentials.loggedFailure = loaded, ""

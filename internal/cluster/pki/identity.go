@@ -2,9 +2,11 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/x509"
 	"fmt"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -24,12 +26,46 @@ const (
 const uriScheme = "kivo"
 
 // Identity is the subject of a certificate. Name is the common name; the other
-// fields are in the URI name kivo://CLUSTER/ROLE, or kivo://CLUSTER/node/ID.
+// fields but CertificateID are in the URI name: kivo://CLUSTER/ROLE, kivo://CLUSTER/node/ID, or for a restricted client
+// kivo://CLUSTER/client/TENANT/{ro,rw}. Builds that enforce no restriction refuse the last form.
 type Identity struct {
 	ClusterID string
 	Role      Role
 	Name      string
 	Node      volume.NodeID // 0 unless Role is RoleNode.
+	// Tenant and IsReadOnly restrict a certificate of RoleClient.
+	Tenant     volume.TenantID
+	IsReadOnly bool
+	// CertificateID is what a revocation names: the end of the serial number of the first certificate, which its renewals keep.
+	// Authority.Issue starts a new one if it is empty.
+	CertificateID string
+}
+
+// certificateIDLength counts hexadecimal digits.
+const certificateIDLength = 16
+
+var (
+	certificateIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
+	restrictionPattern   = regexp.MustCompile(`^([0-9a-f]{16})/(ro|rw)$`)
+)
+
+// CheckCertificateID returns an error unless id has the form of Identity.CertificateID.
+func CheckCertificateID(id string) error {
+	if !certificateIDPattern.MatchString(id) {
+		return fmt.Errorf("certificate ID %q is invalid: expected %d lowercase hexadecimal digits", id, certificateIDLength)
+	}
+	return nil
+}
+
+func getCertificateID(certificate *x509.Certificate) string {
+	serial := fmt.Sprintf("%0*x", certificateIDLength, certificate.SerialNumber)
+	return cmp.Or(certificate.Subject.SerialNumber, serial[len(serial)-certificateIDLength:])
+}
+
+// GetScope returns what the holder may do with files. That is nothing for the zero Identity.
+func (identity Identity) GetScope() volume.Scope {
+	hasRole := identity.Role != ""
+	return volume.Scope{CanRead: hasRole, CanWrite: hasRole && !identity.IsReadOnly, Tenant: identity.Tenant}
 }
 
 func (identity Identity) String() string { return fmt.Sprintf("%s %q", identity.Role, identity.Name) }
@@ -45,6 +81,11 @@ func (identity Identity) formatURI() *url.URL {
 	if identity.Role == RoleNode {
 		path += fmt.Sprintf("/%d", identity.Node)
 	}
+	if identity.IsReadOnly {
+		path += fmt.Sprintf("/%016x/ro", identity.Tenant)
+	} else if identity.Tenant != 0 {
+		path += fmt.Sprintf("/%016x/rw", identity.Tenant)
+	}
 	return &url.URL{Scheme: uriScheme, Host: identity.ClusterID, Path: path}
 }
 
@@ -55,17 +96,24 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("certificate %q has no single %s:// URI name", name, uriScheme)
 	}
 	uri := certificate.URIs[0]
-	role, nodeText, hasNode := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
-	identity := Identity{ClusterID: uri.Host, Role: Role(role), Name: name}
+	role, suffix, hasSuffix := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
+	identity := Identity{ClusterID: uri.Host, Role: Role(role), Name: name, CertificateID: getCertificateID(certificate)}
 	switch identity.Role {
 	case RoleNode:
-		if node, err := strconv.ParseUint(nodeText, 10, 32); err == nil && node != 0 {
+		if node, err := strconv.ParseUint(suffix, 10, 32); err == nil && node != 0 {
 			identity.Node = volume.NodeID(node)
 			return identity, nil
 		}
 	case RoleClient, RoleAdmin:
-		if !hasNode {
+		if !hasSuffix {
 			return identity, nil
+		}
+		if match := restrictionPattern.FindStringSubmatch(suffix); match != nil && identity.Role == RoleClient {
+			tenant, err := strconv.ParseUint(match[1], 16, 64)
+			identity.Tenant, identity.IsReadOnly = volume.TenantID(tenant), match[2] == "ro"
+			if !identity.GetScope().IsUnrestricted() {
+				return identity, err
+			}
 		}
 	}
 	return Identity{}, fmt.Errorf("certificate %q has the invalid role %q", name, uri.Path)

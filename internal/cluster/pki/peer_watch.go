@@ -3,7 +3,9 @@ package pki
 import (
 	"crypto/x509"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -15,6 +17,7 @@ const PeerCheckInterval = 10 * time.Second
 type PeerWatch struct {
 	credentials *Credentials
 	peer        *x509.Certificate
+	identity    Identity
 	onUntrusted func()
 	// verifiedWith is the material that last accepted peer. Only check uses it, and its calls do not overlap.
 	verifiedWith *material
@@ -27,14 +30,34 @@ type PeerWatch struct {
 // The first delay is random, so that a retired authority does not close all connections at the same moment.
 func (credentials *Credentials) WatchPeer(peer *x509.Certificate, onUntrusted func()) *PeerWatch {
 	watch := &PeerWatch{credentials: credentials, peer: peer, onUntrusted: onUntrusted}
+	watch.identity, _ = ParseIdentity(peer) // The handshake refuses a peer without an identity.
+	credentials.mu.Lock()
+	credentials.watches[watch] = struct{}{}
+	credentials.mu.Unlock()
 	watch.mu.Lock()
 	defer watch.mu.Unlock()
 	watch.timer = time.AfterFunc(rand.N(PeerCheckInterval), watch.check)
 	return watch
 }
 
+// ClosePeers ends each watch whose peer isRefused selects, and calls its onUntrusted.
+func (credentials *Credentials) ClosePeers(isRefused func(Identity) bool) {
+	credentials.mu.Lock()
+	watches := slices.Collect(maps.Keys(credentials.watches))
+	credentials.mu.Unlock()
+	for _, watch := range watches {
+		if isRefused(watch.identity) {
+			watch.Stop()
+			watch.onUntrusted()
+		}
+	}
+}
+
 // Stop ends the checks. It may be called more than once.
 func (watch *PeerWatch) Stop() {
+	watch.credentials.mu.Lock()
+	delete(watch.credentials.watches, watch)
+	watch.credentials.mu.Unlock()
 	watch.mu.Lock()
 	defer watch.mu.Unlock()
 	if watch.timer != nil {
@@ -48,6 +71,7 @@ func (watch *PeerWatch) check() {
 		options := x509.VerifyOptions{Roots: current.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
 		if _, err := watch.peer.Verify(options); err != nil {
 			slog.Info("closing a connection whose certificate is no longer valid", "peer", watch.peer.Subject.CommonName, "error", err)
+			watch.Stop()
 			watch.onUntrusted()
 			return
 		}

@@ -58,6 +58,8 @@ func (server *clientServer) executeForSession(ctx context.Context, token *metapb
 		return nil, newSessionEndedError(token.GetSession())
 	case result.GetOutcome() == outcomeHistoryDiscarded:
 		return nil, status.Error(codes.FailedPrecondition, ErrHistoryDiscarded.Error())
+	case result.GetOutcome() == outcomeRefused:
+		return nil, status.Error(codes.PermissionDenied, result.GetRefusal())
 	case result.GetOutcome() == outcomeLimitReached:
 		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has %d sessions, or has used all inode ranges", MaxSessionCount)
 	}
@@ -107,7 +109,7 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 		Nonce: request.GetNonce(), Previous: request.GetPrevious().GetSession(), UnixTime: time.Now().Unix(), Position: copyPosition(request.GetPosition()),
 		Client: &controlpb.ClientIdentity{HostName: client.GetHostName(), MountName: client.GetMountName(), Region: client.GetRegion()},
 	}
-	command := &controlpb.Command{Kind: &controlpb.Command_Open{Open: opening}}
+	command := &controlpb.Command{Kind: &controlpb.Command_Open{Open: opening}, Caller: describeCaller(ctx)}
 	result, err := server.executeForSession(ctx, request.GetPrevious(), command)
 	if result.GetIsFenceStalled() && request.GetAcceptsUnfencedPredecessors() {
 		opening.SkipsFence = true

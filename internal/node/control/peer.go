@@ -55,11 +55,13 @@ func callLeader[Request, Response any](
 
 // executeCommand prefers the replica of this region, where a commit takes one round trip.
 func (service *Service) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
-	if replica := service.replica.Load(); replica != nil && replica.group.GetRole().Leader != 0 {
+	if replica := service.getConnectedReplica(); replica != nil {
 		return replica.executeCommand(ctx, command)
 	}
 	return callReplica(ctx, service, &service.anyReplica, peerHedgeDelay, controlpb.ControlPeerClient.Execute, command)
 }
+
+var errNoConnectedReplica = status.Error(codes.Unavailable, "this node has no control replica that knows a leader")
 
 type peerServer struct {
 	controlpb.UnimplementedControlPeerServer
@@ -72,9 +74,9 @@ func (service *Service) NewPeerServer() controlpb.ControlPeerServer {
 }
 
 func (server *peerServer) Execute(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
-	replica := server.service.replica.Load()
-	if replica == nil || replica.group.GetRole().Leader == 0 {
-		return nil, status.Error(codes.Unavailable, "this node has no control replica that knows a leader")
+	replica := server.service.getConnectedReplica()
+	if replica == nil {
+		return nil, errNoConnectedReplica
 	}
 	return replica.executeCommand(ctx, command)
 }

@@ -81,6 +81,7 @@ func (replica *replica) publishLocked() {
 	state := replica.mu.state
 	replica.mu.timers.trackSessions(state)
 	replica.service.config.ClusterMap.Update(state.clusterMap)
+	replica.service.guard.Update(state.registry)
 	replica.service.tokens.setKey(state.shared.GetTokenKey())
 	replica.service.metrics.sessions.Set(float64(len(state.sessions)))
 	close(replica.mu.changed)
@@ -161,6 +162,7 @@ func (replica *replica) executeCommand(ctx context.Context, command *controlpb.C
 	if command.GetOpen() != nil && replica.waitForState(ctx, (*state).canOpenSession) != nil {
 		return nil, errInitialVersionInactive
 	}
+	command = replica.attachCaller(command)
 	result, err := replica.commitCommand(ctx, command)
 	if err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/node/access"
 	"github.com/kivane/kivo/internal/node/snapshotcut"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
@@ -80,6 +81,7 @@ type Service struct {
 	metrics metrics
 	tokens  tokenAuthority
 	history historyCache
+	guard   *access.Guard
 	// replica is nil unless this node has a restored replica.
 	replica                   atomic.Pointer[replica]
 	anyReplica, leaderReplica replicaSelector
@@ -100,6 +102,7 @@ func NewService(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
 		config:        config,
+		guard:         access.NewGuard(),
 		anyReplica:    replicaSelector{getNode: clustermap.GetControlNode},
 		leaderReplica: replicaSelector{getNode: clustermap.GetControlNode},
 		tokens:        tokenAuthority{isReady: make(chan struct{})},
@@ -190,6 +193,7 @@ func (service *Service) fetchTokenKey(ctx context.Context) {
 	command := newTokenKeyCommand()
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, retryInterval) == nil {
 		if result, err := service.executeCommand(ctx, command); err == nil {
+			service.guard.Update(result.GetRegistry())
 			service.tokens.setKey(result.GetTokenKey())
 			return
 		}

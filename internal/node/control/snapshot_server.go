@@ -34,25 +34,25 @@ func (service *Service) NewSnapshotServer() controlpb.SnapshotsServer {
 	return &snapshotServer{service: service}
 }
 
-// requireSnapshots keeps the commands of snapshots out of the logs until every log has their version.
-func (service *Service) requireSnapshots(ctx context.Context) error {
-	if service.GetClusterVersion().HasSnapshots() {
+// requireVersion4 keeps the commands of features out of the logs until every log has their version.
+func (service *Service) requireVersion4(ctx context.Context, features string) error {
+	if service.GetClusterVersion() >= volume.ClusterVersion4 {
 		return nil
 	}
 	result, err := service.executeCommand(ctx, &controlpb.Command{})
 	if err != nil {
 		return convertError(err)
 	}
-	if !volume.ClusterVersion(result.GetActiveVersion()).HasSnapshots() {
-		return status.Errorf(codes.FailedPrecondition, "snapshots need cluster version %d: run `kivo upgrade finalize`",
-			volume.ClusterVersion4)
+	if volume.ClusterVersion(result.GetActiveVersion()) < volume.ClusterVersion4 {
+		return status.Errorf(codes.FailedPrecondition, "%s need cluster version %d: run `kivo upgrade finalize`",
+			features, volume.ClusterVersion4)
 	}
 	return nil
 }
 
 // executeSnapshotChange returns a gRPC status as its error.
 func (service *Service) executeSnapshotChange(ctx context.Context, change *controlpb.SnapshotChange) (*controlpb.CommandResult, error) {
-	if err := service.requireSnapshots(ctx); err != nil {
+	if err := service.requireVersion4(ctx, "snapshots"); err != nil {
 		return nil, err
 	}
 	result, err := service.executeCommand(ctx, newSnapshotCommand(change))
@@ -98,7 +98,7 @@ func (server *snapshotServer) CreateSnapshot(
 	}
 	ctx, cancel := reserveResponseTime(ctx)
 	defer cancel()
-	if err := server.service.requireSnapshots(ctx); err != nil {
+	if err := server.service.requireVersion4(ctx, "snapshots"); err != nil {
 		return nil, err
 	}
 	var failure error

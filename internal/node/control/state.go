@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/node/access"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -56,6 +57,8 @@ type state struct {
 	pastEpochs *controlpb.History
 	sessions   map[volume.SessionID]*controlpb.SessionRecord
 	snapshots  snapshotTable
+	// registry is nil until the first change. It is replaced, never modified.
+	registry *controlpb.AccessRegistry
 }
 
 func isEnding(record *controlpb.SessionRecord) bool { return record.GetState() >= stateExpired }
@@ -71,6 +74,7 @@ func loadState(store kv.Reader) *state {
 		shared:     &controlpb.ControlState{FormatVersion: formatVersion},
 		sessions:   make(map[volume.SessionID]*controlpb.SessionRecord),
 		snapshots:  loadSnapshotTable(store),
+		registry:   loadRegistry(store),
 	}
 	kv.GetMessage(store, []byte{stateKey}, loaded.shared)
 	if version := loaded.shared.GetFormatVersion(); version != formatVersion {
@@ -107,7 +111,7 @@ func (state *state) applyCommand(store kv.Writer, term uint64, command *controlp
 		if len(state.shared.TokenKey) == 0 {
 			state.shared.TokenKey = kind.InitializeTokenKey
 		}
-		result.TokenKey, result.History = state.shared.TokenKey, state.copyHistory()
+		result.TokenKey, result.History, result.Registry = state.shared.TokenKey, state.copyHistory(), state.registry
 	case *controlpb.Command_Open:
 		result = state.openSession(store, kind.Open)
 	case *controlpb.Command_CloseSession:
@@ -138,6 +142,8 @@ func (state *state) applyCommand(store kv.Writer, term uint64, command *controlp
 		state.activateVersion(kind.ActivateVersion)
 	case *controlpb.Command_Snapshot:
 		result = state.applySnapshotChange(store, term, kind.Snapshot)
+	case *controlpb.Command_Access:
+		result = state.applyAccessChange(store, kind.Access, command.GetEpochId())
 	}
 	kv.SetMessage(store, []byte{stateKey}, state.shared)
 	return result
@@ -164,6 +170,9 @@ func (state *state) findSessionByNonce(nonce uint64) *controlpb.SessionRecord {
 func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand) *controlpb.CommandResult {
 	if !state.hasPosition(opening.GetPosition()) {
 		return &controlpb.CommandResult{Outcome: outcomeHistoryDiscarded}
+	}
+	if err := access.CheckCaller(state.registry, opening.GetCaller()); err != nil {
+		return newRefusal(err)
 	}
 	state.advanceSession(store, opening.GetPrevious(), stateExpired)
 	predecessors := state.listPredecessors(opening)

@@ -189,6 +189,15 @@ func (directory *Directory) saveCluster(updated config.Cluster) error {
 
 // WriteClient writes settings and a new certificate with role at GetClientPath.
 func (directory *Directory) WriteClient(name string, role pki.Role, settings config.Client) error {
+	return directory.WriteIdentity(pki.Identity{Role: role, Name: name}, settings)
+}
+
+// WriteIdentity is WriteClient for an identity that may be restricted.
+func (directory *Directory) WriteIdentity(identity pki.Identity, settings config.Client) error {
+	name, role := identity.Name, identity.Role
+	if role != pki.RoleClient && (identity.IsReadOnly || identity.Tenant != 0) {
+		return fmt.Errorf("role is %q: only a certificate of role %s can be restricted", role, pki.RoleClient)
+	}
 	if err := config.ValidateName("client name", name); err != nil {
 		return err
 	}
@@ -199,7 +208,7 @@ func (directory *Directory) WriteClient(name string, role pki.Role, settings con
 		return err
 	}
 	settings.Connection = newConnection(settings.Proxy)
-	return directory.writeBundle(GetClientPath(directory.Path, name), pki.Identity{Role: role, Name: name}, settings)
+	return directory.writeBundle(GetClientPath(directory.Path, name), identity, settings)
 }
 
 func completeNode(cluster *config.Cluster, settings config.Node) config.Node {

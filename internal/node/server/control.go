@@ -36,6 +36,13 @@ func (node *Node) startControl() error {
 	node.Services.LimitCallRate(controlpb.Control_ServiceDesc.ServiceName, maxControlCallRate)
 	controlpb.RegisterControlPeerServer(node.Services.Allow(pki.RoleNode), node.control.NewPeerServer())
 	controlpb.RegisterSessionAdminServer(node.Services.Allow(pki.RoleAdmin), node.control.NewAdminServer())
+	controlpb.RegisterAccessAdminServer(node.Services.Allow(pki.RoleAdmin), node.control.NewAccessServer())
+	guard := node.control.GetGuard()
+	node.Services.SetGuard(guard.Authorize)
+	node.Go(func(ctx context.Context) error {
+		node.control.FollowRegistry(ctx, func() { node.Endpoint.Credentials.ClosePeers(guard.IsRefused) })
+		return nil
+	})
 	node.AddStatus("sessions", func(context.Context) *statuspb.Section { return node.control.GetStatus() })
 	node.AddReadinessCheck(node.control.CheckReady)
 	node.Go(func(ctx context.Context) error {

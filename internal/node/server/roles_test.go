@@ -30,7 +30,7 @@ var clientMethodPrefixes = []string{
 // adminMethodPrefixes is what an admin certificate may call in addition.
 var adminMethodPrefixes = []string{
 	"/kivo.control.SessionAdmin/", "/kivo.fsck.Inspection/", "/kivo.membership.MembershipAdmin/", "/kivo.meta.Ownership/", "/kivo.status.Status/",
-	"/kivo.control.Snapshots/",
+	"/kivo.control.Snapshots/", "/kivo.control.AccessAdmin/",
 }
 
 func listMethods() (methods []string) {

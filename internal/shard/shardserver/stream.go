@@ -47,6 +47,7 @@ type metadataService struct {
 type clientStream struct {
 	host    *Host
 	session volume.SessionID
+	scope   volume.Scope
 	region  volume.Region
 	sender  *transport.Sender[*metapb.ServerMessage]
 	cancel  context.CancelCauseFunc
@@ -82,7 +83,7 @@ func (service *metadataService) Attach(server metapb.Metadata_AttachServer) erro
 	ctx, cancel := context.WithCancelCause(server.Context())
 	defer cancel(nil)
 	stream := &clientStream{
-		host: service.host, session: session, region: region, cancel: cancel,
+		host: service.host, session: session, scope: transport.PeerIdentity(ctx).GetScope(), region: region, cancel: cancel,
 		sender:      transport.NewSender(senderLimits, (*metapb.ServerMessage).SizeVT),
 		attachments: map[volume.ShardID]*driver.Attachment{},
 	}
@@ -138,9 +139,10 @@ func (stream *clientStream) receive(frame *metapb.ClientFrame, server metapb.Met
 func (stream *clientStream) serve(request *metapb.Request, mayRunInline bool) {
 	attachment := stream.getAttachment(volume.ShardID(request.Shard))
 	if attachment == nil {
-		stream.send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{
-			Response: &metapb.Response{Id: request.Id, Status: metapb.Status_STATUS_UNAVAILABLE},
-		}})
+		stream.sendResponse(&metapb.Response{Id: request.Id, Status: metapb.Status_STATUS_UNAVAILABLE})
+		return
+	}
+	if !stream.admitRequest(request) {
 		return
 	}
 	stream.host.refuseGrowthIfFull(request)

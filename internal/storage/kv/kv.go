@@ -27,7 +27,7 @@ type Writer interface {
 }
 
 // The first byte of a key in a shard's state names the package that stores it.
-// Each package uses the 16 values from its base. Base 0x70 is reserved for tenants.
+// Each package uses the 16 values from its base.
 const (
 	NamespaceBase byte = 0x10
 	LockBase      byte = 0x20
@@ -35,4 +35,5 @@ const (
 	LeaseBase     byte = 0x40
 	ShardBase     byte = 0x50
 	SnapshotBase  byte = 0x60
+	TenantBase    byte = 0x70
 )

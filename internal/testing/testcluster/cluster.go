@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/node/health"
 	"github.com/kivane/kivo/internal/node/provision"
 	"github.com/kivane/kivo/internal/node/server"
@@ -167,6 +168,13 @@ func (cluster *Cluster) NewClient(region string) *Client {
 	cluster.clientCount++
 	cluster.mu.Unlock()
 	return cluster.newClient(name, region, provision.GetClientPath(cluster.Directory.Path, region))
+}
+
+// NewClientWithIdentity is NewClient with a new certificate for identity, whose name becomes that of the host.
+func (cluster *Cluster) NewClientWithIdentity(region string, identity pki.Identity) *Client {
+	cluster.t.Helper()
+	require.NoError(cluster.t, cluster.Directory.WriteIdentity(identity, config.Client{Region: region}))
+	return cluster.newClient(identity.Name, region, provision.GetClientPath(cluster.Directory.Path, identity.Name))
 }
 
 // Admin returns the administrator's host, which is in east.

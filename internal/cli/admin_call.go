@@ -15,24 +15,24 @@ import (
 )
 
 const (
-	defaultSnapshotTimeout = 30 * time.Second
-	// snapshotHedgeDelay is how long one node has a request before the next one is asked too.
-	snapshotHedgeDelay = time.Second
+	defaultAdminTimeout = 30 * time.Second
+	// adminHedgeDelay is how long one node has a request before the next one is asked too.
+	adminHedgeDelay = time.Second
 )
 
-// snapshotCall is one run of a command that calls the Snapshots service.
-type snapshotCall struct {
+// adminCall is one run of a command that calls a service of the control log.
+type adminCall struct {
 	ctx             context.Context
 	command         *cobra.Command
 	nodes           configuredNodes
 	isJSON, isAdmin bool
 }
 
-// setSnapshotAction gives command the flags --json and --timeout, and action as its body.
-func setSnapshotAction(global *globalOptions, command *cobra.Command, action func(call *snapshotCall, arguments []string) error) {
-	call := &snapshotCall{command: command}
+// setAdminAction gives command the flags --json and --timeout, and action as its body.
+func setAdminAction(global *globalOptions, command *cobra.Command, action func(call *adminCall, arguments []string) error) {
+	call := &adminCall{command: command}
 	command.Flags().BoolVar(&call.isJSON, "json", false, "print JSON")
-	timeout := command.Flags().Duration("timeout", defaultSnapshotTimeout, "time to wait for the cluster")
+	timeout := command.Flags().Duration("timeout", defaultAdminTimeout, "time to wait for the cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *timeout <= 0 {
 			return usageError{fmt.Errorf("--timeout is %s: expected a positive duration", *timeout)}
@@ -52,15 +52,23 @@ func setSnapshotAction(global *globalOptions, command *cobra.Command, action fun
 
 // callSnapshots runs method on any node.
 func callSnapshots[Request, Response any](
-	call *snapshotCall, method func(controlpb.SnapshotsClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	call *adminCall, method func(controlpb.SnapshotsClient, context.Context, Request, ...grpc.CallOption) (Response, error),
 	request Request,
 ) (Response, error) {
-	return callAnyNode(call.nodes, snapshotHedgeDelay, func(connection grpc.ClientConnInterface) (Response, error) {
-		response, err := method(controlpb.NewSnapshotsClient(connection), call.ctx, request)
+	return callService(call, "snapshots", controlpb.NewSnapshotsClient, method, request)
+}
+
+// callService runs method on any node. features names what a node without the service lacks.
+func callService[Client, Request, Response any](
+	call *adminCall, features string, newClient func(grpc.ClientConnInterface) Client,
+	method func(Client, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	return callAnyNode(call.nodes, adminHedgeDelay, func(connection grpc.ClientConnInterface) (Response, error) {
+		response, err := method(newClient(connection), call.ctx, request)
 		switch status.Code(err) {
 		case codes.Unimplemented:
-			err = status.Error(codes.FailedPrecondition,
-				"the build of a node has no snapshots: upgrade every node, and run `kivo upgrade finalize`")
+			err = status.Errorf(codes.FailedPrecondition,
+				"the build of a node has no %s: upgrade every node, and run `kivo upgrade finalize`", features)
 		case codes.AlreadyExists, codes.InvalidArgument:
 			err = status.Error(codes.FailedPrecondition, status.Convert(err).Message()) // No other node would answer differently.
 		}
@@ -69,7 +77,7 @@ func callSnapshots[Request, Response any](
 }
 
 // printResult prints value with --json, and otherwise the formatted text.
-func (call *snapshotCall) printResult(value any, format string, arguments ...any) error {
+func (call *adminCall) printResult(value any, format string, arguments ...any) error {
 	if call.isJSON {
 		return printJSON(call.command, value)
 	}

@@ -1,0 +1,111 @@
+package access
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/cluster/pki"
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Guard is one node's copy of the registry. It is safe for concurrent use.
+type Guard struct {
+	// isReady is closed by the first Update.
+	isReady chan struct{}
+
+	mu struct {
+		sync.RWMutex
+		changeID uint64
+		// revokedIDs never shrinks, because a later Update may come from a replica that lags.
+		revokedIDs map[string]bool
+		// activeTenants is nil before the first Update.
+		activeTenants map[volume.TenantID]*controlpb.TenantRecord
+	}
+}
+
+// NewGuard returns a guard that has no registry yet.
+func NewGuard() *Guard {
+	guard := &Guard{isReady: make(chan struct{})}
+	guard.mu.revokedIDs = map[string]bool{}
+	return guard
+}
+
+// Update adopts registry, which is nil if the control log has none, and must not be modified afterwards.
+func (guard *Guard) Update(registry *controlpb.AccessRegistry) {
+	guard.mu.Lock()
+	defer guard.mu.Unlock()
+	if guard.mu.activeTenants == nil {
+		close(guard.isReady)
+	} else if guard.mu.changeID == registry.GetChangeId() {
+		return
+	}
+	guard.mu.changeID, guard.mu.activeTenants = registry.GetChangeId(), map[volume.TenantID]*controlpb.TenantRecord{}
+	for _, revocation := range registry.GetRevocations() {
+		guard.mu.revokedIDs[revocation.CertificateId] = true
+	}
+	for _, record := range registry.GetTenants() {
+		if record.State == controlpb.TenantState_TENANT_STATE_ACTIVE {
+			guard.mu.activeTenants[volume.TenantID(record.Id)] = record
+		}
+	}
+}
+
+// GetChangeID returns that of the last registry.
+func (guard *Guard) GetChangeID() uint64 {
+	guard.mu.RLock()
+	defer guard.mu.RUnlock()
+	return guard.mu.changeID
+}
+
+// GetActiveTenant returns nil unless the tenant is active.
+func (guard *Guard) GetActiveTenant(id volume.TenantID) *controlpb.TenantRecord {
+	guard.mu.RLock()
+	defer guard.mu.RUnlock()
+	return guard.mu.activeTenants[id]
+}
+
+func (guard *Guard) isRevoked(identity pki.Identity) bool {
+	guard.mu.RLock()
+	defer guard.mu.RUnlock()
+	return identity.Role != pki.RoleNode && guard.mu.revokedIDs[identity.CertificateID]
+}
+
+func (guard *Guard) lacksTenant(identity pki.Identity) bool {
+	return identity.Tenant != 0 && guard.GetActiveTenant(identity.Tenant) == nil
+}
+
+// IsRefused reports whether the connections of identity must close.
+func (guard *Guard) IsRefused(identity pki.Identity) bool {
+	return guard.isRevoked(identity) || guard.lacksTenant(identity)
+}
+
+// Authorize returns a gRPC status unless identity may call method, which is a full method name. It does not check the role.
+// The call of a client waits for the first Update. That of an administrator does not, since it may be the repair of the control log.
+func (guard *Guard) Authorize(ctx context.Context, identity pki.Identity, method string) error {
+	if identity.Role == pki.RoleNode {
+		return nil
+	}
+	rule, scope := methodRules[method], identity.GetScope()
+	if !scope.CanRead || !scope.CanWrite && !rule.allowsReadOnly || scope.Tenant != 0 && !rule.allowsTenants {
+		return status.Errorf(codes.PermissionDenied, "the certificate of %s does not permit %s", identity, method)
+	}
+	if identity.Role == pki.RoleClient && !rule.skipsRegistryWait {
+		select {
+		case <-guard.isReady:
+		case <-ctx.Done():
+			return status.Error(codes.Unavailable, "the node has not reached the control log yet")
+		}
+	}
+	if guard.isRevoked(identity) {
+		return status.Error(codes.PermissionDenied, newRevokedError(identity.Name, identity.CertificateID).Error())
+	}
+	if !rule.skipsRegistryWait && guard.lacksTenant(identity) {
+		// The tenant may be newer than this copy.
+		return status.Error(codes.Unavailable, newInactiveTenantError(identity.Name).Error())
+	}
+	return nil
+}
