@@ -45,6 +45,9 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	} else {
 		node.size.noteSize(attributes.Size)
 	}
+	if reply.erasure != nil {
+		reply.erasure.start = attributes.Size
+	}
 	// A stat must reach commitForStat while the file has buffered data, and a path walk must reach waitForBarriers.
 	needsRequests := attributes.HasBufferedData || cache.barriers[inode] != nil
 	// The open that created a file goes on to check its permissions. The commit of its data would have to revoke

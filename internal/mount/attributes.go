@@ -100,11 +100,9 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 	if input.Valid&fuse.FATTR_SIZE != 0 {
 		handler.cache.mappings.evictOtherIdentity(handler.aliases.GetInode(inode), inode)
 	}
-	finishPin, err := handler.pinSize(inode)
-	if err != nil {
+	if _, err := handler.pinSize(inode); err != nil {
 		return getStatus(err)
 	}
-	defer finishPin()
 	if input.Valid&fuse.FATTR_SIZE != 0 {
 		handler.cache.sizes.beginTruncation(&handler.reply, inode, input.Pid)
 	}

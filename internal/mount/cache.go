@@ -45,15 +45,16 @@ type kernelCache struct {
 
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
 	core := &cacheCore{
-		kernel:         kernel,
-		table:          table,
-		metrics:        metrics,
-		ownUID:         uint32(os.Geteuid()),
-		readScheduling: threadinfo.ReadSchedulingState,
-		getPath:        func(client.Inode) string { return "" },
-		recalls:        recallLog{seed: maphash.MakeSeed()},
-		nodes:          nodeTable{make(map[client.Inode]*node), make(map[client.Inode]retiredNode)},
-		pendingReplies: make(pendingReplyTable),
+		kernel:            kernel,
+		table:             table,
+		metrics:           metrics,
+		ownUID:            uint32(os.Geteuid()),
+		readScheduling:    threadinfo.ReadSchedulingState,
+		hasLeftFileSystem: threadinfo.HasLeftFileSystem,
+		getPath:           func(client.Inode) string { return "" },
+		recalls:           recallLog{seed: maphash.MakeSeed()},
+		nodes:             nodeTable{make(map[client.Inode]*node), make(map[client.Inode]retiredNode)},
+		pendingReplies:    make(pendingReplyTable),
 	}
 	core.root.Store(uint64(client.RootInode))
 	return &kernelCache{
@@ -80,6 +81,10 @@ func (cache *kernelCache) finishReply(reply *reply) {
 	if reply.extension != nil {
 		reply.extension.isAnswered.Store(true)
 		reply.extension = nil
+	}
+	if reply.erasure != nil {
+		cache.sizes.noteErasureAnswered(reply.erasure)
+		reply.erasure = nil
 	}
 	if reply.directRead != nil {
 		cache.mappings.endDirectRead(reply.directRead)

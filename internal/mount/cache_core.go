@@ -42,6 +42,8 @@ type cacheCore struct {
 	root           atomic.Uint64
 	ownUID         uint32
 	readScheduling func(threadID uint32) threadinfo.SchedulingState
+	// hasLeftFileSystem is [threadinfo.HasLeftFileSystem].
+	hasLeftFileSystem func(threadID uint32) bool
 	// getPath returns the path of a node from the root of the mount, or "".
 	getPath func(identity client.Inode) string
 	// reloadCount counts the reloads of permissions in progress.

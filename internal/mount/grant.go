@@ -51,6 +51,8 @@ type reply struct {
 	pendingReply *pendingReply
 	// extension is nil for other replies.
 	extension *extension
+	// erasure is set for a SETATTR or LINK.
+	erasure *erasure
 	// directRead is nil for other requests.
 	directRead *directRead
 }

@@ -218,6 +218,7 @@ func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease, f
 	if err != nil {
 		return err
 	}
+	cache.sizes.waitForErasure(file.node, attributes.Size)
 	// A reload pins the lease too, and so leaves the kernel with the file's size.
 	isRaised, err := cache.sizes.raiseSizeInBlockedFill(file.inode, file.node, attributes.Size, fetchTime)
 	lease.isSizeRaised.Store(isRaised)

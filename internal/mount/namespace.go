@@ -157,12 +157,9 @@ func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string,
 		}
 		handler.recordPublication()
 		// The pin follows the transaction, which can be queued behind another mount's request for the pinned lease.
-		if handler.hasMappableFile(identity) {
-			finishPin, err := handler.pinSize(identity)
-			if err != nil {
-				return entry, err
-			}
-			defer finishPin()
+		if isPinned, err := handler.pinSize(identity); err != nil {
+			return entry, err
+		} else if isPinned {
 			if entry.Attributes, err = handler.getAttributes(handler.ctx, identity); err != nil {
 				return entry, err
 			}

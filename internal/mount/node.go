@@ -61,7 +61,8 @@ func (node *node) noteContent(attributes *client.Attributes, now time.Time) {
 func (node *node) isInUse(now time.Time) bool {
 	pages := &node.pages
 	return len(node.names) > 0 || len(pages.files) > 0 || pages.mapping.isLeasing || pages.dropped != nil ||
-		node.links.isRemoving(now) || node.size.loweringCount > 0 || node.truncation.isInProgress() || node.attributes.isRetained(now)
+		node.links.isRemoving(now) || node.size.loweringCount > 0 || node.truncation.isInProgress() || node.size.erasure.isWatchedLocked() ||
+		node.attributes.isRetained(now)
 }
 
 // addName makes a recall of the inode revoke name too. It reports false if that would be unreliable for the request of reply.

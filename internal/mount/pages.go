@@ -234,6 +234,7 @@ func (cache *pageCache) adoptFile(file *openFile) {
 	node := cache.nodes.useNode(file.inode, time.Now())
 	if len(node.pages.files) == 0 {
 		node.size.noteSize(unknownSize)
+		node.size.erasure = newInheritedErasure(cache.getNodeID(file.inode), node)
 		cache.startDropLocked(file.inode, node)
 	}
 	if file.usesKernelSize() {

@@ -38,8 +38,8 @@ type sizeState struct {
 	isAllocating bool
 	// bufferingCount counts the WRITE and FALLOCATE requests that wait for the client, and so for no fill.
 	bufferingCount int
-	// pin is that of the last SETATTR or LINK, until its caller has released the inode's lock; see [handler.pinSize].
-	pin *client.LeaseHold
+	// erasure is the last one, until it is known to have finished.
+	erasure *erasure
 }
 
 // paddedReader is the caller of a short fill. It keeps the page through a drop, and reads the size only when it next runs.
@@ -159,11 +159,11 @@ func (state *sizeState) endRaise() {
 func (cache *sizeCache) noteLockHolder(inode client.Inode) {
 	cache.mu.Lock()
 	state := &cache.nodes.useNode(inode, time.Now()).size
-	pin := state.pin
-	state.extension, state.pin = nil, nil
+	previous := state.erasure
+	state.extension = nil
 	cache.mu.Unlock()
-	if pin != nil {
-		pin.Release()
+	if previous != nil {
+		cache.finishErasure(previous)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,14 +13,13 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
-	"github.com/kivane/kivo/internal/process/wait"
 )
 
 // A caller whose reply changes the kernel's size erases the pages beyond it when it next gets their locks, which can be
 // after a fill with later appends. A store would then write the zeros back. So while a file can be mapped writable, only two
 // kinds of reply lower its size, and each keeps the exclusive write lease until its caller is known to have finished:
 //
-//   - SETATTR and LINK, which the kernel never discards. Their callers hold the inode's lock.
+//   - SETATTR and LINK, which the kernel never discards. Their callers hold the inode's lock; see [erasure].
 //   - The supervisor's reloads.
 
 // maxWriterReloadCount bounds the reloads for one request. Notifications and calls that extend the file defeat one.
@@ -43,52 +41,19 @@ func (handler *handler) pinMappableFile(inode client.Inode) (*client.LeaseHold, 
 	return handler.inodes.HoldWriteLease(handler.ctx, handler.aliases.GetInode(inode))
 }
 
-// pinSize precedes the read of the attributes for a SETATTR or LINK. The result must be called before the reply.
-func (handler *handler) pinSize(inode client.Inode) (finish func(), _ error) {
-	cache := handler.cache
-	cache.sizes.noteLockHolder(inode)
+// pinSize precedes the read of the attributes for a SETATTR or LINK. It records the reply as an [erasure].
+func (handler *handler) pinSize(inode client.Inode) (isPinned bool, _ error) {
+	handler.cache.sizes.noteLockHolder(inode)
 	pin, err := handler.pinMappableFile(inode)
-	if pin == nil {
-		return func() {}, err
+	if err != nil {
+		return false, err
 	}
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node := cache.nodes.useNode(inode, time.Now())
-	node.size.pin = pin
-	target := supervisor.Target{NodeID: cache.getNodeID(inode), ThreadID: handler.reply.threadID}
-	return func() {
-		go func() {
-			defer pin.Release()
-			cache.sizes.waitForLockHolder(target, node)
-		}()
-	}, nil
-}
-
-// waitForLockHolder returns when the thread of target, which holds the inode's lock, has processed its reply.
-//
-// The lock proves that, but its next holder may wait for the mount that waits for the pinned lease. So the wait also
-// ends when the thread has slept for replySlack, or retentionTime if it is hidden, while no request had locked a page.
-func (cache *sizeCache) waitForLockHolder(target supervisor.Target, node *node) {
-	unlocked := make(chan struct{})
-	go func() {
-		defer close(unlocked)
-		if cache.kernel.WaitForInodeLock(target) != nil {
-			time.Sleep(replySlack)
-		}
-	}()
-	var idleTime time.Duration
-	for deadline := time.Now().Add(maxSizePinTime); !wait.UntilClosed(unlocked, blockedNotificationTimeout) && time.Now().Before(deadline); {
-		caller := cache.readScheduling(target.ThreadID)
-		cache.mu.Lock()
-		hasFills := len(node.size.fills) > 0
-		cache.mu.Unlock()
-		if writeBacks := &node.pages.mapping.writeBacks; !caller.IsRunnable && !hasFills && writeBacks.TryLock() {
-			writeBacks.Unlock()
-			if idleTime += blockedNotificationTimeout; idleTime >= retentionTime || !caller.IsHidden && idleTime >= replySlack {
-				return
-			}
-		}
+	var releaseLease func()
+	if pin != nil {
+		releaseLease = pin.Release
 	}
+	handler.cache.sizes.beginErasure(&handler.reply, inode, releaseLease)
+	return pin != nil, nil
 }
 
 // noteLockedInodes calls noteLockHolder for the open files that the caller of a change of names or extended attributes has locked.

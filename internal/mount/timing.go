@@ -51,6 +51,12 @@ const (
 	maxSyncTime = time.Second
 	// maxReadWaitTime bounds the wait of a drop, because a read may wait for the mount that waits for the drop.
 	maxReadWaitTime = time.Second
-	// maxSizePinTime bounds waitForLockHolder while the caller or other threads' fills never pause.
+)
+
+// These end a wait for an [erasure]. A write-back that it may have affected then fails, so no right answer depends on them.
+const (
+	// maxSizePinTime bounds the hold of the write lease. The next holder of the inode's lock may wait for the mount that needs the lease.
 	maxSizePinTime = 10 * time.Second
+	// maxErasureWaitTime bounds the wait of a fill. The holder of the inode's lock may wait for its pages.
+	maxErasureWaitTime = time.Second
 )

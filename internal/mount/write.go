@@ -279,6 +279,11 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 		}
 		size = attributes.Size
 	}
+	if err := cache.sizes.checkErasedBytes(file.node, offset, data, parts, func(saved []byte) (int, error) {
+		return handle.ReadAt(handler.ctx, saved, int64(offset))
+	}); err != nil {
+		return err
+	}
 	for _, part := range parts {
 		if part.end = min(part.end, size); part.isEmpty() {
 			break
