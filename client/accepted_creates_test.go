@@ -64,13 +64,24 @@ func TestCreateIsDurableOnReturnUnlessCloseWillSaveIt(t *testing.T) {
 		east := connectClient(t, cluster, "east")
 		for name, flags := range map[string]int{
 			"exclusive": os.O_WRONLY | os.O_EXCL, "synchronous": os.O_WRONLY | os.O_SYNC, "reader": os.O_RDONLY,
-			"appender": os.O_WRONLY | os.O_APPEND, "updater": os.O_RDWR,
 		} {
 			handle := europe.createInode(directory, name, flags)
 			require.False(t, handle.IsCreateBuffered(), name)
 			require.Equal(t, handle.Inode(), east.stat("directory/"+name).Inode)
 		}
 	})
+}
+
+func TestCreateThatCanShareItsFileIsDurableOnReturn(t *testing.T) {
+	for name, flags := range map[string]int{"append": os.O_WRONLY | os.O_APPEND | os.O_TRUNC, "update": os.O_RDWR} {
+		t.Run(name, func(t *testing.T) {
+			runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+				file := europe.createInode(directory, "file", flags)
+				cluster.Kill("europe")
+				require.Equal(t, file.Inode(), connectClient(t, cluster, "east").stat("directory/file").Inode)
+			})
+		})
+	}
 }
 
 func TestBufferedCreateIsVisibleEverywhereAfterTheCallsThatSaveIt(t *testing.T) {
