@@ -39,11 +39,13 @@ as an independent test found. A drop now waits 50 ms for them.
 
 No request or notification reports a pin, so these reads can still be lost without an error:
 
-- one of [io_uring](asynchronous-calls.md) or of a hidden caller, whose buffer `/proc` does not show, or an asynchronous one from another file system;
+- one of a hidden caller, whose mappings `/proc` does not show, or an asynchronous one from another file system;
 - one from another file system beside this mount's own write or `mmap`, or one that starts and ends between two searches, 1 ms apart, or one of a process that has only inherited cached pages;
 - one whose reply overlaps another `mmap` of the file, because `fuse_file_mmap` drops pages without the inode's lock.
 
 ## False `EINTR`
+
+[A later rule](bug-expiry-drops-pinned-pages.md) has replaced the 20 ms of this section.
 
 A read that starts within 20 ms of a recall's drop fails, because another thread may have mapped a dropped page again. Direct I/O for resized sources made that common beside a remote writer.
 A single-threaded caller is now judged by its page table alone. Beside a save every 20 ms, in one pair of runs at a load average of 400, that gave 44 `EINTR` for 42 reads instead of 82 for 28, and lost no byte.

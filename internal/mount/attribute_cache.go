@@ -66,13 +66,16 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	return timeout, isUnchanged
 }
 
-// mayDropMappedPages reports whether a reply with attributes has nothing that the kernel needs, and may have a new mtime from
-// a write-back. For that the kernel drops all pages, also those that a direct read has pinned as its buffer.
+// mayDropMappedPages reports whether a reply with attributes has nothing that the kernel needs, and may have a new mtime.
+// For that the kernel drops all pages, also those that a direct read has pinned as its buffer.
 func (cache *attributeCache) mayDropMappedPages(inode client.Inode, attributes *client.Attributes) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node := cache.nodes.active[inode]
-	if node == nil || node.pages.mapping.lease == nil || !node.pages.mapping.lease.hasStores || node.size.upperBound > attributes.Size {
+	if node == nil || node.pages.mapping.lease == nil || node.size.upperBound > attributes.Size {
+		return false
+	}
+	if mapping := &node.pages.mapping; !mapping.lease.hasStores && !mapping.pins.isReadBuffer {
 		return false
 	}
 	node.permissions.updatePending(time.Now())

@@ -3,6 +3,7 @@ package mount
 import (
 	"hash/maphash"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/kivane/kivo/client"
@@ -55,6 +56,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		recalls:           recallLog{seed: maphash.MakeSeed()},
 		nodes:             nodeTable{make(map[client.Inode]*node), make(map[client.Inode]retiredNode)},
 		pendingReplies:    make(pendingReplyTable),
+		pins:              pinTable{reads: make(map[*directRead]struct{}), nodes: make(map[client.Inode][]*node), unpinnedTimes: make(map[uint32]time.Time)},
 	}
 	core.root.Store(uint64(client.RootInode))
 	return &kernelCache{
@@ -63,7 +65,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		attributes: &attributeCache{core, make(map[client.Inode][]*walkBarrier)},
 		pages:      &pageCache{core, make(map[client.Inode]struct{}), make(map[client.Inode]struct{})},
 		sizes:      &sizeCache{core},
-		mappings:   &mappingCache{core, make(map[client.Inode]*mappingLease), pinTable{reads: make(map[*directRead]struct{}), checkTimes: make(map[uint32]time.Time)}},
+		mappings:   &mappingCache{core, make(map[client.Inode]*mappingLease)},
 	}
 }
 
@@ -89,6 +91,8 @@ func (cache *kernelCache) finishReply(reply *reply) {
 	if reply.directRead != nil {
 		cache.mappings.endDirectRead(reply.directRead)
 		reply.directRead = nil
+	} else if slices.Contains(unpinnedOpcodes, reply.opcode) {
+		cache.mappings.noteUnpinnedCaller(reply)
 	}
 	if reply.truncation != nil {
 		reply.truncation.finish()
@@ -119,5 +123,6 @@ func (cache *kernelCache) removeExpiredRecords(oldestStartTime time.Time) int {
 	entryCount := cache.names.entries.removeExpired(now)
 	cache.nodes.retireUnusedNodes(&cache.names.entries, oldestStartTime, now)
 	cache.pendingReplies.removeExpired(now)
+	cache.pins.removeExpired(now)
 	return entryCount + len(cache.nodes.active) + len(cache.pendingReplies)
 }

@@ -21,6 +21,7 @@ type kernelNotifier interface {
 	RaiseSize(nodeID, size uint64) error
 	DropPages(nodeID uint64) error
 	DropRange(nodeID, offset, size uint64, waitsForLocks bool) error
+	WaitForExpiryDrops(nodeID uint64) error
 	InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error
 	ReloadPermissions(target supervisor.Target) error
 	ReloadAttributes(target supervisor.Target) error
@@ -54,6 +55,7 @@ type cacheCore struct {
 	recalls        recallLog
 	nodes          nodeTable
 	pendingReplies pendingReplyTable
+	pins           pinTable
 }
 
 // getIdentity returns the key of a node in the cache: its inode number, or an alias.

@@ -90,6 +90,10 @@ func (kernel *fakeKernel) CheckParent(nodeID, _ uint64) error {
 	return kernel.record(false, "check parent %d", nodeID)
 }
 
+func (kernel *fakeKernel) WaitForExpiryDrops(nodeID uint64) error {
+	return kernel.record(true, "expiry %d", nodeID)
+}
+
 func (*fakeKernel) CheckNode(uint64) error { return nil }
 
 func (kernel *fakeKernel) DropPages(nodeID uint64) error {

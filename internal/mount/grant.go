@@ -43,7 +43,7 @@ type reply struct {
 	// leaseEnd is the end of the shortest lease behind the grants.
 	leaseEnd time.Time
 	granted  client.Invalidation
-	// pageDeadline is when the data of a READ that fills pages is no longer covered by a lease.
+	// pageDeadline is when the pages that a READ fills, in the cache or as a mapped buffer, are no longer covered by a lease.
 	pageDeadline time.Time
 	mutatedNames []client.Name
 	answered     chan struct{}

@@ -23,7 +23,6 @@ type mappingCache struct {
 	*cacheCore
 	// leases is keyed by the inode that the cluster knows.
 	leases map[client.Inode]*mappingLease
-	pins   pinTable
 }
 
 // mappingState covers the pages of a file that a shared mapping can make dirty.
@@ -43,8 +42,7 @@ type mappingState struct {
 	fileCount int
 	// lockHold is nil unless direct reads into a mapping hold the inode's lock or wait for it.
 	lockHold *inodeLockHold
-	// lockedDrop outlives the lease, because a write can begin before the first fill and drop pages after it.
-	lockedDrop lockedDrop
+	pins     pinState
 	// mapperThreads holds threads that have opened or filled the file while fileCount was positive.
 	mapperThreads map[uint32]bool
 	// lease is nil unless it is held. isLeasing is set while runMappingLeases runs.
@@ -55,9 +53,6 @@ type mappingState struct {
 	// waiters holds the requests that wait for a lease. waiterAdded is nil, or is closed when one is added.
 	waiters     []*leaseWaiter
 	waiterAdded chan struct{}
-	// dropCount counts the drops in progress. endLateDrop is set once a fill has ended during them; see [mappingCache.notePageFault].
-	dropCount   int
-	endLateDrop func()
 }
 
 // mappingLease is one period in which the mount holds the write lease for a file's pages.
@@ -90,8 +85,6 @@ type mappingLease struct {
 	hasMappableFill bool
 	// undroppedPages holds the pages whose drop a write has not awaited, until they are filled again; see [pageCache.tryDropLastPage].
 	undroppedPages []byteRange
-	// refills holds the latest ones.
-	refills []refill
 	// checkedSize is a size that the file has had under the lease.
 	checkedSize uint64
 }
@@ -273,6 +266,7 @@ func (cache *mappingCache) installLease(inode client.Inode, lease *mappingLease)
 	}
 	mapping := &lease.node.pages.mapping
 	cache.leases[inode], mapping.lease = lease, lease
+	cache.pins.addNode(inode, lease.node)
 	lease.startFills(len(mapping.waiters))
 	mapping.wakeWaitersLocked(lease, nil)
 	mapping.endUnusedLeaseLocked()
@@ -324,6 +318,7 @@ func (mapping *mappingState) endUnusedLeaseLocked() {
 	if mapping.fileCount > 0 {
 		return
 	}
+	mapping.pins.writeBacks, mapping.pins.dropTime, mapping.pins.isReadBuffer = nil, time.Time{}, false
 	if mapping.mapperThreads = nil; mapping.lease != nil {
 		mapping.lease.startEvictionLocked()
 	}

@@ -78,7 +78,7 @@ func (cache *mappingCache) noteFlush(file *openFile) {
 
 // dropPages is writeBackPages that drops them.
 func (cache *mappingCache) dropPages(lease *mappingLease) {
-	defer cache.endMappingDrop(cache.beginMappingDrop(lease), lease)
+	cache.waitForUnadmittedReads(lease)
 	cache.dropRange(lease.identity, lease.node, wholeFile)
 	if writesBackCopies() {
 		time.Sleep(writeBackDelay)

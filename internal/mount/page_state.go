@@ -80,6 +80,14 @@ func (page *lastWrittenPage) noteRequest(bytes byteRange) {
 	page.hasOtherRequest = page.hasOtherRequest || page.bytes.overlaps(bytes)
 }
 
+// getDeadline returns the earliest deadline of any page.
+func (pages *pageState) getDeadline() time.Time {
+	if pages.dropped != nil && pages.dropDeadline.Before(pages.deadline) {
+		return pages.dropDeadline
+	}
+	return pages.deadline
+}
+
 func (pages *pageState) isStale() bool {
 	return pages.hasPages && pages.oldestVersion < pages.latestVersion
 }

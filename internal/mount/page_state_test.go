@@ -3,7 +3,6 @@ package mount
 import (
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,13 +14,13 @@ func TestStoreBehindAnUnfinishedDropFailsItsWriteBack(t *testing.T) {
 			file, _ := fixture.open(syscall.O_RDWR, 1)
 			lease, page := &mappingLease{node: file.node}, byteRange{0, pageSize}
 			fixture.mappings.installLease(testInode, lease)
-			fixture.pages.noteFill(file.node, lease, page, 0)
+			fixture.pages.noteFill(file.node, lease, page)
 			// The page stays locked, by the write or by a thread that has stalled.
 			defer fixture.kernel.block()()
 			request := &writeRequest{data: make([]byte, 8)}
 			fixture.pages.dropAfterWrite(file, fixture.pages.noteCachedWrite(file.node, request.getBytes(), request.getBytes()), request)
 			if isRefilled {
-				fixture.pages.noteFill(file.node, lease, page, 0)
+				fixture.pages.noteFill(file.node, lease, page)
 			}
 			_, parts, _, err := fixture.pages.selectWriteBack(file.node, page)
 			if isRefilled {
@@ -32,19 +31,4 @@ func TestStoreBehindAnUnfinishedDropFailsItsWriteBack(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRefillByAnotherThreadFailsOneRead(t *testing.T) {
-	const reader, other = 1, 2
-	lease, page, pinTime := &mappingLease{}, byteRange{pageSize, 2 * pageSize}, time.Now().Add(-time.Second)
-	lease.noteRefillLocked(other, page)
-	assert.False(t, lease.checkRefillsLocked(reader, pinTime, page), "the first fill")
-	lease.validity.markCurrent(page)
-	lease.validity.markSuperseded(page)
-	lease.noteRefillLocked(other, byteRange{0, 2 * pageSize})
-	assert.False(t, lease.checkRefillsLocked(other, pinTime, page), "the caller of the fill")
-	assert.False(t, lease.checkRefillsLocked(reader, pinTime, byteRange{2 * pageSize, 3 * pageSize}), "another page")
-	assert.False(t, lease.checkRefillsLocked(reader, time.Now().Add(time.Second), page), "a later pin")
-	assert.True(t, lease.checkRefillsLocked(reader, pinTime, page))
-	assert.False(t, lease.checkRefillsLocked(reader, pinTime, page), "the repeated call")
 }

@@ -46,12 +46,6 @@ func (validity *pageValidity) isLeased(bytes byteRange) bool {
 	return validity.states.Covers(encodeState(bytes, byteSuperseded))
 }
 
-// hasLeasedBytes reports whether any of bytes has entered the page cache under the lease.
-func (validity *pageValidity) hasLeasedBytes(bytes byteRange) bool {
-	_, isFound := validity.states.FindConflict(encodeState(bytes, byteCurrent))
-	return isFound
-}
-
 // selectWriteBack returns the parts of dirty that must be written. It reports false if dirty predates the lease.
 func (validity *pageValidity) selectWriteBack(dirty byteRange) (parts []byteRange, isLeased bool) {
 	if !validity.isLeased(dirty) {

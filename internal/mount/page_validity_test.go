@@ -74,7 +74,7 @@ func TestCachedWriteDropsOnlyPagesThatMayLackIt(t *testing.T) {
 		assert.Equal(t, byteRange{0, pageSize}, fixture.pages.noteCachedWrite(file.node, copied, copied), "no lease")
 		lease := &mappingLease{node: file.node}
 		fixture.mappings.installLease(testInode, lease)
-		fixture.pages.noteFill(file.node, lease, byteRange{0, pageSize}, 0)
+		fixture.pages.noteFill(file.node, lease, byteRange{0, pageSize})
 		assert.Equal(t, copied, fixture.pages.noteCachedWrite(file.node, copied, copied), "a fill may have replaced the page")
 		assert.Zero(t, fixture.pages.noteCachedWrite(file.node, copied, copied))
 	})

@@ -64,13 +64,10 @@ func (cache *pageCache) setPageDeadlineLocked(node *node, deadline time.Time) {
 }
 
 func (cache *pageCache) publishDeadlineLocked(node *node, file *openFile) {
-	switch pages := &node.pages; {
-	case !file.isReadable() || !pages.hasPages && pages.dropped == nil:
+	if pages := &node.pages; !file.isReadable() || !pages.hasPages && pages.dropped == nil {
 		file.slot.ClearPageDeadline()
-	case pages.dropped != nil && pages.dropDeadline.Before(pages.deadline):
-		cache.table.SetPageDeadline(file.slot, pages.dropDeadline)
-	default:
-		cache.table.SetPageDeadline(file.slot, pages.deadline)
+	} else {
+		cache.table.SetPageDeadline(file.slot, pages.getDeadline())
 	}
 }
 
@@ -98,15 +95,13 @@ func (cache *pageCache) startDropLocked(inode client.Inode, node *node) {
 	node.pages.dropped = dropped
 	node.pages.hasPages, node.pages.isWritten = false, false
 	dropSequence := node.size.beginDrop()
-	node.pages.mapping.dropCount++
 	go func() {
 		defer close(dropped)
 		cache.metrics.countNotification("pages")
-		err := cache.kernel.DropPages(cache.getNodeID(inode))
+		err := cache.runDrop(node, func() error { return cache.kernel.DropPages(cache.getNodeID(inode)) })
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
 		node.size.endDrop(dropSequence)
-		node.pages.mapping.endDropLocked()
 		node.permissions.noteDiscard(time.Now())
 		if !isNotified(err) {
 			node.pages.isTracked = false

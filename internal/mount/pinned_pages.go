@@ -2,28 +2,36 @@ package mount
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
-// A direct read pins its buffer, which may be a shared mapping. A drop detaches pinned pages too, and the reply
-// would then fill pages that belong to no file. So a drop of mapped pages waits for the reads in progress.
-// A read that overlaps it all the same fails, but only if /proc shows its buffer in such a mapping: stdio repeats no read.
-// io_uring shows no buffer. Its thread pins nothing between a request and its reply, so its first read after each drop is refused,
-// and the kernel repeats that read.
+// A direct read pins its buffer, which may be a shared mapping. The pin makes a page dirty, the reply fills it, and the caller makes it
+// dirty again when it next runs. A drop detaches pinned pages too, and anywhere between the first and the last of these steps it loses the data.
+// Two rules cover that period:
+//
+//   - A read is admitted only if its pages are still attached; see [handler.admitDirectRead]. Otherwise it fails.
+//   - No drop runs from the admission until the caller has made the pages dirty; see [cacheCore.runDrop] for the daemon's drops,
+//     [handler.excludeExpiry] for the supervisor's, and write_exclusion.go for those of writes.
 
-// dropRetentionTime exceeds the longest wait of a read or a page fault.
-const dropRetentionTime = 10 * time.Minute
-
-// addressSpaceTimeout bounds the wait of a drop for /proc to show a thread's mappings. That takes the lock of its address space,
-// which an mmap or a page fault can hold while it waits for the drop.
-const addressSpaceTimeout = 50 * time.Millisecond
+const (
+	// pinRetentionTime exceeds the longest wait of a read or a page fault.
+	pinRetentionTime = 10 * time.Minute
+	// maxUnpinnedThreadCount bounds unpinnedTimes. A thread that is forgotten can have one more read refused.
+	maxUnpinnedThreadCount = 1 << 16
+	// addressSpaceTimeout bounds the wait of a drop for /proc to show a thread's mappings. That takes the lock of its address space,
+	// which an mmap or a page fault can hold while it waits for the drop.
+	addressSpaceTimeout = 50 * time.Millisecond
+)
 
 // errDetachedBuffer is EINTR because most runtimes then repeat the call.
 var errDetachedBuffer = fmt.Errorf("the buffer of the read may be in mapped pages that were dropped: %w", syscall.EINTR)
@@ -31,31 +39,54 @@ var errDetachedBuffer = fmt.Errorf("the buffer of the read may be in mapped page
 // errDetachedRingBuffer is EAGAIN because io_uring then repeats the read by itself, except in a blocking worker.
 var errDetachedRingBuffer = fmt.Errorf("the process has mapped pages that were dropped since the thread's last read: %w", syscall.EAGAIN)
 
-// pinTable orders direct reads and drops of mapped pages. The cache's mutex guards it.
+// pinTable orders direct reads and drops of mapped pages. The cache's mutex guards it, except for hasNodes.
 type pinTable struct {
+	// reads holds each direct read from its request until its release.
 	reads map[*directRead]struct{}
-	// drops holds those in progress, and each inode's last one with stores.
-	drops []*mappingDrop
-	// checkTimes holds when each thread's last read was admitted, since the end of the last drop.
-	checkTimes map[uint32]time.Time
-	// activeDropCount counts the drops in progress.
+	// nodes holds the open files that have had a mapping lease, by the inode that /proc shows.
+	nodes    map[client.Inode][]*node
+	hasNodes atomic.Bool
+	// unpinnedTimes holds a time for each thread after which its next read pins its buffer.
+	unpinnedTimes map[uint32]time.Time
+	// dropTime is the latest one of nodes.
+	dropTime time.Time
+}
+
+// pinState is the part of a [mappingState] that direct reads into its pages use.
+type pinState struct {
+	// inode is the key in [pinTable.nodes], or 0.
+	inode      client.Inode
+	writeBacks writeBackLog
+	// activeDropCount counts the drops in progress. dropsEnded is closed when it reaches 0.
 	activeDropCount int
-	// replyTime is that of the last direct read.
-	replyTime time.Time
+	dropsEnded      chan struct{}
+	// dropTime is the end of the last drop.
+	dropTime time.Time
+	// isReadBuffer is set once a direct read may have pinned a page.
+	isReadBuffer bool
 }
 
 type directRead struct {
-	threadID  uint32
-	startTime time.Time
-	// isAdmitted is set when the reply waits for nothing any more.
-	isAdmitted bool
-	answered   chan struct{}
+	threadID uint32
 	// requested is the part of the source that the request names.
 	requested byteRange
+	// answered is closed when the reply has been written, and released when the caller is known to have made its pages dirty.
+	answered, released chan struct{}
 	// lockReleases ends the holds of [mappingCache.excludeWrites]. Only the goroutine of the request uses it.
 	lockReleases []func()
 
-	// listing sets pinned, and then closes listed. The cache's mutex does not guard it.
+	// The cache's mutex guards these fields.
+
+	// isAdmitted is set when the reply waits for nothing any more. Drops of pinnedNodes then wait for the release.
+	isAdmitted  bool
+	pinnedNodes []*node
+	// disruptionCount counts the drops that have begun and the holds that have timed out. Either outdates a check of the pages.
+	disruptionCount int
+	isAnswered      bool
+	// hasLaterFill is set by a fill that the thread has caused, probably after this read.
+	hasLaterFill bool
+
+	// listing sets pinned, and then closes listed.
 	listing sync.Once
 	listed  chan struct{}
 	pinned  threadinfo.PinnedMappings
@@ -86,128 +117,171 @@ func (read *directRead) waitForBuffers(deadline time.Time) bool {
 	}
 }
 
-type mappingDrop struct {
-	inode client.Inode
-	// endTime is set before done is closed.
-	endTime time.Time
-	done    chan struct{}
-	// faultTimes holds the end of the last fill of each thread that has been faulting pages in since the drop.
-	faultTimes map[uint32]time.Time
-	// checkTimes holds when a read of each caller was last checked. Its next call has pinned nothing before that.
-	checkTimes map[uint32]time.Time
+func (pins *pinTable) addNode(inode client.Inode, node *node) {
+	if state := &node.pages.mapping.pins; state.inode == 0 {
+		state.inode, pins.nodes[inode] = inode, append(pins.nodes[inode], node)
+		pins.hasNodes.Store(true)
+	}
 }
 
-// mayHaveDetached reports whether a call that sends a request at requestTime may have pinned pages before the end of the drop.
-func (drop *mappingDrop) mayHaveDetached(threadID uint32, requestTime time.Time) bool {
-	pinTime := requestTime.Add(-maxPinTime)
-	return drop.endTime.IsZero() || pinTime.Before(drop.endTime) || pinTime.Before(drop.faultTimes[threadID])
+// removeExpired forgets the files that can have no mapping any more.
+func (pins *pinTable) removeExpired(now time.Time) {
+	for inode, nodes := range pins.nodes {
+		pins.nodes[inode] = slices.DeleteFunc(nodes, func(node *node) bool {
+			if mapping := &node.pages.mapping; mapping.fileCount == 0 && mapping.lease == nil {
+				mapping.pins.inode = 0
+			}
+			return node.pages.mapping.pins.inode == 0
+		})
+	}
+	maps.DeleteFunc(pins.nodes, func(_ client.Inode, nodes []*node) bool { return len(nodes) == 0 })
+	maps.DeleteFunc(pins.unpinnedTimes, func(_ uint32, unpinnedTime time.Time) bool { return now.Sub(unpinnedTime) > pinRetentionTime })
+	pins.hasNodes.Store(len(pins.nodes) > 0)
 }
 
-// beginDirectRead records a read until reply has been written.
+// getUnpinnedTime returns a time after which the thread's current read has pinned its buffer.
+func (pins *pinTable) getUnpinnedTime(threadID uint32) time.Time {
+	if unpinnedTime, isKnown := pins.unpinnedTimes[threadID]; isKnown {
+		return unpinnedTime
+	}
+	return time.Now().Add(-pinRetentionTime)
+}
+
+// setUnpinnedTime takes a time at which the thread waited for a reply other than a fill's. It pins nothing until that reply.
+func (pins *pinTable) setUnpinnedTime(threadID uint32, unpinnedTime time.Time) {
+	if len(pins.unpinnedTimes) == maxUnpinnedThreadCount {
+		clear(pins.unpinnedTimes)
+	}
+	if len(pins.nodes) > 0 && threadID != 0 {
+		pins.unpinnedTimes[threadID] = unpinnedTime
+	}
+}
+
+// unpinnedOpcodes are frequent requests whose caller always waits for them, and has pinned no buffer of a read.
+var unpinnedOpcodes = []uint32{fusedev.OpcodeOpen, fusedev.OpcodeCreate, fusedev.OpcodeGetAttr, fusedev.OpcodeFlush, fusedev.OpcodeFsync}
+
+// noteUnpinnedCaller spares the next read of reply's thread a refusal for earlier drops.
+func (cache *mappingCache) noteUnpinnedCaller(reply *reply) {
+	if cache.pins.hasNodes.Load() {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		cache.pins.setUnpinnedTime(reply.threadID, reply.startTime)
+	}
+}
+
+// noteFillCaller precedes a fill, which can wait for an eviction.
+func (cache *mappingCache) noteFillCaller(reply *reply, mapping *mappingState) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	mapping.noteMapperLocked(reply.threadID)
+	for read := range cache.pins.reads {
+		read.hasLaterFill = read.hasLaterFill || read.isAdmitted && read.threadID == reply.threadID
+	}
+}
+
+// beginDirectRead records a read until its release.
 func (cache *mappingCache) beginDirectRead(reply *reply, requested byteRange) {
-	reply.directRead = &directRead{
-		threadID: reply.threadID, startTime: reply.startTime, requested: requested, answered: make(chan struct{}), listed: make(chan struct{}),
+	// The request is served again if its reply has missed the page deadline.
+	isRepeated := reply.directRead != nil
+	if isRepeated {
+		cache.endDirectRead(reply.directRead)
+	}
+	reply.pageDeadline, reply.directRead = time.Time{}, &directRead{
+		threadID: reply.threadID, requested: requested, answered: make(chan struct{}), released: make(chan struct{}), listed: make(chan struct{}),
 	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.pins.reads[reply.directRead] = struct{}{}
+	if isRepeated {
+		delete(cache.pins.unpinnedTimes, reply.threadID)
+	}
 }
 
+// endDirectRead follows the reply to read.
 func (cache *mappingCache) endDirectRead(read *directRead) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	delete(cache.pins.reads, read)
-	cache.pins.replyTime = time.Now()
+	read.isAnswered = true
 	close(read.answered)
-	if len(read.lockReleases) > 0 {
-		go cache.releaseInodeLocks(read)
+	if len(read.pinnedNodes) == 0 && len(read.lockReleases) == 0 {
+		delete(cache.pins.reads, read)
+		return
 	}
-}
-
-// notePageFault follows a fill, whose caller may be pinning a buffer page by page.
-// A drop that waits for the fill's pages continues after its reply, when that caller has pinned some.
-func (cache *mappingCache) notePageFault(reply *reply, inode client.Inode, mapping *mappingState) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	mapping.noteMapperLocked(reply.threadID)
-	if lease := mapping.lease; lease != nil && mapping.dropCount > 0 && mapping.endLateDrop == nil {
-		drop := cache.addDropLocked(inode)
-		mapping.endLateDrop = func() { cache.endMappingDropLocked(drop, lease) }
-	}
-	for _, drop := range cache.pins.drops {
-		if drop.inode == inode && drop.mayHaveDetached(reply.threadID, reply.startTime) {
-			drop.faultTimes[reply.threadID] = time.Now()
-		}
-	}
-}
-
-// admitDirectRead is the last step before a successful reply.
-func (handler *handler) admitDirectRead() error {
-	cache, read := handler.cache.mappings, handler.reply.directRead
-	if err := cache.excludeWrites(handler.ctx, read); err != nil {
-		return err
-	}
-	if cache.admitWithoutCheck(read) {
-		return nil
-	}
-	buffers := read.listMappedBuffers()
-	var checked []*mappingDrop
-	for drop := cache.findUncheckedDrop(read, buffers, nil); drop != nil; drop = cache.findUncheckedDrop(read, buffers, checked) {
-		checked = append(checked, drop)
-		select {
-		case <-drop.done:
-		case <-handler.ctx.Done():
-			return syscall.EINTR
-		}
+	go func() {
+		cache.waitForDirtyPages(read)
 		cache.mu.Lock()
-		hasStores := slices.ContainsFunc(cache.pins.drops, func(other *mappingDrop) bool { return other.inode == drop.inode && !other.endTime.Before(drop.endTime) })
-		isRecent := drop.mayHaveDetached(read.threadID, read.startTime)
-		drop.checkTimes[read.threadID] = time.Now()
+		delete(cache.pins.reads, read)
 		cache.mu.Unlock()
-		if hasStores && read.pinned.IsRingRead {
-			return errDetachedRingBuffer
+		close(read.released)
+		for _, release := range read.lockReleases {
+			release()
 		}
-		// An absent page shows a drop after any stall of the caller, unless another thread has faulted it in again.
-		isRecent = isRecent && !threadinfo.OwnsPageTable(read.threadID)
-		if hasStores && (isRecent || threadinfo.MayHaveDroppedPage(read.threadID, buffers[uint64(drop.inode)])) {
-			return errDetachedBuffer
+	}()
+}
+
+// waitForDirtyPages returns when the caller of an answered read has made its pages dirty: it has slept elsewhere, exited, had its
+// next request or used enough CPU time. A write-back may have cleaned them since their pin, and a clean page is dropped without a request.
+func (cache *mappingCache) waitForDirtyPages(read *directRead) {
+	first := cache.readScheduling(read.threadID)
+	if read.threadID == 0 || first.IsHidden {
+		time.Sleep(fillUseTime)
+		return
+	}
+	answerTime, backoff := time.Now(), wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}
+	for {
+		// A thread that is preempted inside request_wait_answer has the state of a sleeping one, but shows no call.
+		_, isOnRunQueue := threadinfo.PeekSystemCall(read.threadID)
+		state := cache.readScheduling(read.threadID)
+		isAsleep := !isOnRunQueue && !state.IsRunnable && !state.IsUninterruptible
+		cache.mu.Lock()
+		hasLaterRequest, hasLaterFill := cache.pins.unpinnedTimes[read.threadID].After(answerTime), read.hasLaterFill
+		cache.mu.Unlock()
+		if hasLaterRequest || isAsleep || state.CPUTicks-first.CPUTicks >= replyTickCount {
+			return
+		}
+		// Without the stack, the thread may also wait for a page whose fill waits for the drop.
+		if isDirtying, isKnown := threadinfo.IsDirtyingPages(read.threadID, state); isKnown && !isDirtying ||
+			!isKnown && state.IsUninterruptible && (hasLaterFill || time.Since(answerTime) > maxReadWaitTime) {
+			return
+		}
+		time.Sleep(backoff.Next())
+	}
+}
+
+// runDrop calls notify, which drops pages of node, when every admitted read into them is released. It admits none meanwhile.
+func (cache *cacheCore) runDrop(node *node, notify func() error) error {
+	state := &node.pages.mapping.pins
+	cache.mu.Lock()
+	if state.activeDropCount++; state.activeDropCount == 1 {
+		state.dropsEnded = make(chan struct{})
+	}
+	var admitted []*directRead
+	for read := range cache.pins.reads {
+		if slices.Contains(read.pinnedNodes, node) && read.isAdmitted {
+			admitted = append(admitted, read)
+		} else if slices.Contains(read.pinnedNodes, node) {
+			read.disruptionCount++
 		}
 	}
-	return nil
-}
-
-// admitWithoutCheck admits read, and reports that, if its thread is hidden or has had a read admitted since the last drop.
-func (cache *mappingCache) admitWithoutCheck(read *directRead) bool {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	checkTime, isChecked := cache.pins.checkTimes[read.threadID]
-	isChecked = isChecked && cache.pins.activeDropCount == 0 && !read.startTime.Before(checkTime)
-	read.isAdmitted = read.threadID == 0 || len(cache.pins.drops) == 0 || isChecked
-	return read.isAdmitted
-}
-
-// findUncheckedDrop returns a drop of an inode in buffers other than those in checked, or else admits read.
-func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[uint64][]threadinfo.AddressRange, checked []*mappingDrop,
-) *mappingDrop {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	now := time.Now()
-	cache.pins.drops = slices.DeleteFunc(cache.pins.drops, func(drop *mappingDrop) bool {
-		return !drop.endTime.IsZero() && now.Sub(drop.endTime) > dropRetentionTime
-	})
-	for _, drop := range cache.pins.drops {
-		if buffers[uint64(drop.inode)] != nil && !slices.Contains(checked, drop) {
-			if checkTime, isChecked := drop.checkTimes[read.threadID]; !isChecked || read.startTime.Before(checkTime) {
-				return drop
-			}
-		}
+	cache.mu.Unlock()
+	for _, read := range admitted {
+		<-read.released
 	}
-	read.isAdmitted, cache.pins.checkTimes[read.threadID] = true, now
-	return nil
+	err := notify()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if state.inode != 0 {
+		state.dropTime = time.Now()
+		cache.pins.dropTime = state.dropTime
+	}
+	if state.activeDropCount--; state.activeDropCount == 0 {
+		close(state.dropsEnded)
+	}
+	return err
 }
 
-// beginMappingDrop returns when every direct read is complete, or has yet to be admitted.
-func (cache *mappingCache) beginMappingDrop(lease *mappingLease) *mappingDrop {
+// waitForUnadmittedReads precedes the drop of all pages under lease, which would make the reads into them fail.
+func (cache *mappingCache) waitForUnadmittedReads(lease *mappingLease) {
 	inode, deadline := lease.pin.Inode(), time.Now().Add(maxReadWaitTime)
 	reads := cache.listDirectReads(func(read *directRead) bool { return !read.isAdmitted })
 	for _, read := range reads {
@@ -222,62 +296,16 @@ func (cache *mappingCache) beginMappingDrop(lease *mappingLease) *mappingDrop {
 			wait.UntilClosed(read.answered, time.Until(deadline))
 		}
 	}
-	cache.mu.Lock()
-	drop := cache.addDropLocked(inode)
-	cache.mu.Unlock()
-	for _, read := range cache.listDirectReads(func(read *directRead) bool { return read.isAdmitted }) {
-		<-read.answered
-	}
-	cache.mu.Lock()
-	replyTime := cache.pins.replyTime
-	cache.mu.Unlock()
-	// If a write-back has cleaned the pages during a read, its caller makes them dirty again when it wakes.
-	time.Sleep(time.Until(replyTime.Add(fillUseTime)))
-	return drop
 }
 
-func (cache *mappingCache) addDropLocked(inode client.Inode) *mappingDrop {
-	drop := &mappingDrop{inode: inode, done: make(chan struct{}), faultTimes: make(map[uint32]time.Time), checkTimes: make(map[uint32]time.Time)}
-	cache.pins.drops = append(cache.pins.drops, drop)
-	cache.pins.activeDropCount++
-	return drop
-}
-
-// endDropLocked follows a notification that dropCount includes.
-func (mapping *mappingState) endDropLocked() {
-	if mapping.dropCount--; mapping.dropCount == 0 && mapping.endLateDrop != nil {
-		mapping.endLateDrop()
-		mapping.endLateDrop = nil
-	}
-}
-
+// listDirectReads skips those that are answered.
 func (cache *mappingCache) listDirectReads(isMatch func(*directRead) bool) (reads []*directRead) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	for read := range cache.pins.reads {
-		if isMatch(read) {
+		if !read.isAnswered && isMatch(read) {
 			reads = append(reads, read)
 		}
 	}
 	return reads
-}
-
-// endMappingDrop forgets a drop without stores. A pin makes its page dirty, so that drop has detached none.
-func (cache *mappingCache) endMappingDrop(drop *mappingDrop, lease *mappingLease) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	cache.endMappingDropLocked(drop, lease)
-}
-
-func (cache *mappingCache) endMappingDropLocked(drop *mappingDrop, lease *mappingLease) {
-	drop.endTime = time.Now()
-	cache.pins.activeDropCount--
-	clear(cache.pins.checkTimes)
-	cache.pins.drops = slices.DeleteFunc(cache.pins.drops, func(other *mappingDrop) bool {
-		if other == drop {
-			return !lease.hasStores
-		}
-		return !other.endTime.IsZero() && lease.hasStores && other.inode == drop.inode
-	})
-	close(drop.done)
 }

@@ -76,13 +76,11 @@ func (mapping *mappingState) announceWaiterLocked() {
 
 func (cache *cacheCore) notifyDrop(inode client.Inode, node *node, pages byteRange, waitsForLocks bool) {
 	cache.metrics.countNotification("pages")
-	cache.mu.Lock()
-	node.pages.mapping.dropCount++
-	cache.mu.Unlock()
 	// This fails only if the inode or the connection is gone.
-	_ = cache.kernel.DropRange(cache.getNodeID(inode), pages.start, pages.end-pages.start, waitsForLocks)
+	_ = cache.runDrop(node, func() error {
+		return cache.kernel.DropRange(cache.getNodeID(inode), pages.start, pages.end-pages.start, waitsForLocks)
+	})
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node.pages.mapping.endDropLocked()
 	node.permissions.noteDiscard(time.Now())
 }

@@ -39,10 +39,10 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	read := handler.readDirect
 	if handler.prefix.IsPageRead() {
 		read = handler.fillPages
-		defer handler.cache.mappings.notePageFault(&handler.reply, handle.Inode(), &file.node.pages.mapping)
+		handler.cache.mappings.noteFillCaller(&handler.reply, &file.node.pages.mapping)
 	} else {
 		handler.cache.mappings.beginDirectRead(&handler.reply, newByteRange(input.Offset, len(buffer)))
-		if err := handler.cache.mappings.excludeWrites(handler.ctx, handler.reply.directRead); err != nil {
+		if err := handler.cache.mappings.prepareDirectRead(handler.ctx, handler.reply.directRead); err != nil {
 			return nil, getStatus(err)
 		}
 	}
@@ -101,7 +101,7 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 		if lease, err = handler.acquirePageLease(file); err != nil {
 			return 0, err
 		}
-		handler.cache.pages.noteFill(file.node, writeLease, requested, handler.reply.threadID)
+		handler.cache.pages.noteFill(file.node, writeLease, requested)
 		startTime := time.Now()
 		if size, err = handle.ReadLatestAt(handler.ctx, buffer, int64(offset)); err != nil || handler.cache.pages.getRecallTime(file.node).Before(startTime) {
 			return size, err
@@ -177,9 +177,9 @@ func (cache *pageCache) mayLagRead(node *node, read byteRange) bool {
 	return node.pages.mayLagRead(read)
 }
 
-func (cache *pageCache) noteFill(node *node, writeLease *mappingLease, pages byteRange, threadID uint32) {
+func (cache *pageCache) noteFill(node *node, writeLease *mappingLease, pages byteRange) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	writeLease.noteRefillLocked(threadID, pages)
+	node.pages.mapping.pins.writeBacks.noteFill(pages)
 	node.pages.noteFill(writeLease, pages)
 }

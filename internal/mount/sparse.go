@@ -33,7 +33,6 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	cache := handler.cache
 	cache.pages.beginWrite(file, false)
 	cache.sizes.noteLockHolder(file.inode)
-	cache.mappings.noteLockedDrop(file.node)
 	outdated, err := handler.allocate(file, handle, allocation)
 	cache.dropRange(file.inode, file.node, outdated)
 	if err == nil && !allocation.KeepsSize {

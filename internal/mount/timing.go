@@ -24,8 +24,6 @@ const (
 	replyTickCount = 3
 	// invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.
 	invisibleThreadDelay = time.Millisecond
-	// maxPinTime bounds the time from the pin of a buffer until the daemon sees its READ or its next page fault.
-	maxPinTime = 20 * time.Millisecond
 	// fillUseTime is how long an eviction leaves the last filled pages to their callers, so that two mounts both make progress.
 	fillUseTime = 5 * time.Millisecond
 	// writeBackDelay is how long a drop waits for write-back that began before it, if writesBackCopies.

@@ -114,7 +114,6 @@ func (cache *sizeCache) noteTruncation(inode client.Inode, size uint64) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.notePendingExtensionLocked(size)
-	node.pages.mapping.lockedDrop = lockedDrop{time: time.Now()}
 	node.pages.knownSize, node.pages.hasKnownSize, node.size.rollback.lowestSize = size, true, size
 	// The caller holds the inode's lock, so no append continues.
 	node.size.rollback.partEnd = 0

@@ -25,7 +25,7 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 		return 0, fuse.EBADF
 	}
 	if input.WriteFlags&fuse.WRITE_CACHE == 0 {
-		handler.cache.mappings.noteLockedDrop(file.node)
+		handler.cache.mappings.noteUnpinnedCaller(&handler.reply)
 		return handler.serveWrite(input, data)
 	}
 	// The kernel does not repeat a write-back, so its stores die with this daemon from now on. Until then the prefix says so.
@@ -352,5 +352,6 @@ func (cache *pageCache) noteCachedWrite(node *node, copied, changed byteRange) (
 func (cache *pageCache) selectWriteBack(node *node, dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
+	node.pages.mapping.pins.writeBacks.noteWriteBack(dirty.roundToPages(), time.Now())
 	return node.pages.selectWriteBack(dirty)
 }

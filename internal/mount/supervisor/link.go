@@ -121,6 +121,11 @@ func (link *Link) DropRange(nodeID, offset, size uint64, waitsForLocks bool) err
 	return err
 }
 
+// WaitForExpiryDrops returns when the supervisor has ended the drops for the page deadlines that a node had before the call.
+func (link *Link) WaitForExpiryDrops(nodeID uint64) error {
+	return link.callSupervisor(messageHeader{Kind: kindWaitForExpiryDrops, NodeID: nodeID}, "")
+}
+
 // InvalidateEntry has the supervisor call [Notifier.InvalidateEntry].
 func (link *Link) InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error {
 	header := messageHeader{Kind: kindRemoveEntry, NodeID: directoryID}

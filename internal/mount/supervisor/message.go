@@ -37,6 +37,8 @@ const (
 	kindRaiseSize
 	kindRemoveEntry
 	kindExpireEntry
+	// The daemon waits for the drops that the watchdog has begun.
+	kindWaitForExpiryDrops
 	// The daemon asks for a system call on an inode. Text is its path.
 	kindReloadPermissions
 	kindReloadAttributes

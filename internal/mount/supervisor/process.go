@@ -111,6 +111,11 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			})
 		case kindDropRange, kindStartRangeDrop:
 			go daemon.runNotification(request.ID, daemon.rangeSlots, func() error { return daemon.dropRange(request.messageHeader) })
+		case kindWaitForExpiryDrops:
+			go func() {
+				daemon.supervisor.watchdog.waitForDrops(request.NodeID)
+				daemon.sendResult(request.ID, nil)
+			}()
 		case kindRaiseSize:
 			go daemon.runNotification(request.ID, daemon.storeSlots, func() error {
 				return daemon.supervisor.notifier.RaiseSize(request.NodeID, request.Size, func() { daemon.sendResult(request.ID, nil) })

@@ -17,7 +17,7 @@ const (
 	MaxHandleCount = 1 << 20
 
 	tableName    = "kivo-handles"
-	tableVersion = 4
+	tableVersion = 5
 )
 
 // HandleTable records the open files of a mount in memory that the supervisor

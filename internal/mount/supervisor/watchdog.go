@@ -46,6 +46,9 @@ type watchdog struct {
 	mu sync.Mutex
 	// expiries holds those with a drop of the whole file that is still in the kernel.
 	expiries map[pageExpiry]struct{}
+	// unfinishedCounts counts by node the drops of the whole file that are in the kernel, or have a part that is or may yet be.
+	unfinishedCounts map[uint64]int
+	dropFinished     sync.Cond
 }
 
 // pageExpiry is a deadline of a node that has passed.
@@ -56,14 +59,16 @@ type pageExpiry struct {
 
 func startWatchdog(table *HandleTable, maxDropCount int32, dropPages func(nodeID uint64, offset, length int64) error) *watchdog {
 	instance := &watchdog{
-		maxDropCount: maxDropCount,
-		table:        table,
-		dropPages:    dropPages,
-		stuck:        make(chan struct{}),
-		wakeup:       make(chan struct{}, 1),
-		stopping:     make(chan struct{}),
-		expiries:     make(map[pageExpiry]struct{}),
+		maxDropCount:     maxDropCount,
+		table:            table,
+		dropPages:        dropPages,
+		stuck:            make(chan struct{}),
+		wakeup:           make(chan struct{}, 1),
+		stopping:         make(chan struct{}),
+		expiries:         make(map[pageExpiry]struct{}),
+		unfinishedCounts: make(map[uint64]int),
 	}
+	instance.dropFinished.L = &instance.mu
 	instance.goroutines.Go(instance.runScans)
 	return instance
 }
@@ -116,39 +121,69 @@ func (watchdog *watchdog) scanTable() time.Duration {
 		case deadline > now:
 			delay = min(delay, time.Duration(deadline-now))
 		default:
-			watchdog.dropFile(pageExpiry{nodeID, deadline})
+			watchdog.dropFile(&slots[index], pageExpiry{nodeID, deadline})
 		}
 	}
 	return delay - time.Duration(watchdog.table.getReading(time.Now())-now)
 }
 
 // dropFile returns when the pages are dropped or the drop has blocked.
-func (watchdog *watchdog) dropFile(expiry pageExpiry) {
-	watchdog.mu.Lock()
-	_, isBlocked := watchdog.expiries[expiry]
-	watchdog.expiries[expiry] = struct{}{}
-	watchdog.mu.Unlock()
-	if isBlocked {
+func (watchdog *watchdog) dropFile(slot *Slot, expiry pageExpiry) {
+	if !watchdog.beginExpiry(slot, expiry) {
 		return
 	}
 	wholeFile := byteRange{0, volume.MaxFileSize}
+	var drops sync.WaitGroup
 	watchdog.dropCount.Add(1)
-	done := watchdog.startDrop(expiry.nodeID, wholeFile)
+	done := watchdog.startDrop(expiry.nodeID, wholeFile, &drops)
+	if !wait.UntilClosed(done, blockedDropTimeout) {
+		drops.Add(1)
+		watchdog.goroutines.Go(func() {
+			defer drops.Done()
+			watchdog.dropParts(expiry.nodeID, wholeFile, done, &drops)
+		})
+	}
 	go func() {
 		<-done
 		watchdog.mu.Lock()
-		defer watchdog.mu.Unlock()
 		delete(watchdog.expiries, expiry)
+		watchdog.mu.Unlock()
+		drops.Wait()
+		watchdog.mu.Lock()
+		defer watchdog.mu.Unlock()
+		if watchdog.unfinishedCounts[expiry.nodeID]--; watchdog.unfinishedCounts[expiry.nodeID] == 0 {
+			delete(watchdog.unfinishedCounts, expiry.nodeID)
+			watchdog.dropFinished.Broadcast()
+		}
 	}()
-	if !wait.UntilClosed(done, blockedDropTimeout) {
-		watchdog.goroutines.Go(func() { watchdog.dropParts(expiry.nodeID, wholeFile, done) })
+}
+
+// beginExpiry reports false if the drop for expiry is in the kernel already, or slot has another deadline by now.
+func (watchdog *watchdog) beginExpiry(slot *Slot, expiry pageExpiry) bool {
+	watchdog.mu.Lock()
+	defer watchdog.mu.Unlock()
+	if _, isBlocked := watchdog.expiries[expiry]; isBlocked || slot.pageDeadline.Load() != expiry.deadline {
+		return false
+	}
+	watchdog.expiries[expiry] = struct{}{}
+	watchdog.unfinishedCounts[expiry.nodeID]++
+	return true
+}
+
+// waitForDrops returns when no deadline of a node that was replaced before the call can drop a page any more.
+// Such a drop may have waited at a locked page, and then goes on to pages that were filled under the new deadline.
+func (watchdog *watchdog) waitForDrops(nodeID uint64) {
+	watchdog.mu.Lock()
+	defer watchdog.mu.Unlock()
+	for watchdog.unfinishedCounts[nodeID] > 0 {
+		watchdog.dropFinished.Wait()
 	}
 }
 
 // startDrop returns a channel that is closed when the range has been dropped. dropCount must include the drop.
-func (watchdog *watchdog) startDrop(nodeID uint64, dropped byteRange) <-chan struct{} {
+func (watchdog *watchdog) startDrop(nodeID uint64, dropped byteRange, drops *sync.WaitGroup) <-chan struct{} {
 	done := make(chan struct{})
-	go func() {
+	drops.Go(func() {
 		defer close(done)
 		defer watchdog.dropCount.Add(-1)
 		// A thread that was blocked exits with the goroutine; otherwise the runtime would keep them all.
@@ -158,12 +193,12 @@ func (watchdog *watchdog) startDrop(nodeID uint64, dropped byteRange) <-chan str
 		if time.Since(startTime) < blockedDropTimeout {
 			runtime.UnlockOSThread()
 		}
-	}()
+	})
 	return done
 }
 
 // dropParts returns when only locked pages remain in a range whose drop has blocked. done ends that drop.
-func (watchdog *watchdog) dropParts(nodeID uint64, blocked byteRange, done <-chan struct{}) {
+func (watchdog *watchdog) dropParts(nodeID uint64, blocked byteRange, done <-chan struct{}, drops *sync.WaitGroup) {
 	parts, isReserved := watchdog.reserveParts(nodeID, blocked)
 	for deadline := time.Now().Add(stuckTimeout); !isReserved && !wait.UntilClosed(done, splitRetryInterval); {
 		if parts, isReserved = watchdog.reserveParts(nodeID, blocked); !isReserved && !time.Now().Before(deadline) {
@@ -174,13 +209,13 @@ func (watchdog *watchdog) dropParts(nodeID uint64, blocked byteRange, done <-cha
 	var group sync.WaitGroup
 	for _, part := range parts {
 		group.Go(func() {
-			partDone := watchdog.startDrop(nodeID, part)
+			partDone := watchdog.startDrop(nodeID, part, drops)
 			select {
 			case <-partDone:
 			case <-done:
 				// The drop was only slow. Splitting further would multiply the drops, and slow them more.
 			case <-time.After(blockedDropTimeout):
-				watchdog.dropParts(nodeID, part, partDone)
+				watchdog.dropParts(nodeID, part, partDone, drops)
 			}
 		})
 	}

@@ -181,3 +181,27 @@ func TestWatchdogMeetsDeadlineBeforeItsNextScan(t *testing.T) {
 		assert.Empty(t, cache.getPages())
 	})
 }
+
+// The drop for an old deadline goes on to pages that were filled under the new one.
+func TestWaitForDropsIncludesBlockedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		instance, cache, slot := startTestWatchdog(t, map[int64]bool{0: true, 1: false}, time.Now())
+		time.Sleep(50 * time.Millisecond)
+		instance.table.SetPageDeadline(slot, time.Now().Add(time.Hour))
+		instance.waitForDrops(slot.NodeID.Load() + 1)
+		var hasReturned atomic.Bool
+		go func() {
+			instance.waitForDrops(slot.NodeID.Load())
+			hasReturned.Store(true)
+		}()
+		blockedCount := instance.dropCount.Load()
+		require.Greater(t, blockedCount, int32(1), "the whole file and its parts")
+		for range blockedCount {
+			time.Sleep(time.Second)
+			require.False(t, hasReturned.Load())
+			cache.unlocked <- struct{}{}
+		}
+		synctest.Wait()
+		assert.True(t, hasReturned.Load())
+	})
+}

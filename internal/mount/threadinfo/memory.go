@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/procfs"
@@ -23,6 +25,15 @@ const (
 // readCalls holds the native calls that read from a descriptor into buffers.
 var readCalls = []int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2}
 
+// compatRead and compatPread are read and pread64 of 32-bit programs. The native calls with these numbers read no file.
+const compatRead, compatPread = 3, 180
+
+// compatReadCalls holds them, readv, preadv, preadv2 and io_submit of 32-bit programs, by architecture.
+var compatReadCalls = map[string][]int{
+	"amd64": {compatRead, compatPread, 145, 333, 378, 248},
+	"arm64": {compatRead, compatPread, 145, 361, 392, 246},
+}
+
 var pageSize = uint64(os.Getpagesize())
 
 // AddressRange is [start, end) of a thread's address space.
@@ -34,9 +45,15 @@ type AddressRange struct {
 	hasRepeatedPage bool
 }
 
-// GetFileRange returns the offsets that are mapped at addresses.
-func (addresses AddressRange) GetFileRange() (start, end uint64) {
-	return addresses.fileOffset, addresses.fileOffset + addresses.end - addresses.start
+// ClipToFileRange returns the parts of mapped buffers that hold the offsets [start, end) of their file.
+func ClipToFileRange(buffers []AddressRange, start, end uint64) (parts []AddressRange) {
+	for _, buffer := range buffers {
+		if first, last := max(start, buffer.fileOffset), min(end, buffer.fileOffset+buffer.end-buffer.start); first < last {
+			address := buffer.start + first - buffer.fileOffset
+			parts = append(parts, AddressRange{address, address + last - first, buffer.device, first, buffer.hasRepeatedPage})
+		}
+	}
+	return parts
 }
 
 // listBuffers returns the addresses that a thread reads or writes, or nil if they are unknown.
@@ -79,7 +96,9 @@ type PinnedMappings struct {
 	Buffers map[uint64][]AddressRange
 	// IsComplete is false if there may be others.
 	IsComplete bool
-	// IsRingRead is set for io_uring, which hides its buffers. Buffers then holds all such mappings of the process.
+	// IsExact is false if the call hides its buffers. Buffers then holds all such mappings of the process.
+	IsExact bool
+	// IsRingRead is set for io_uring, which always hides them.
 	IsRingRead bool
 }
 
@@ -89,24 +108,48 @@ func ListPinnedMappings(threadID uint32, offset, size uint64) PinnedMappings {
 		return PinnedMappings{}
 	}
 	call := ReadSystemCall(threadID)
-	buffers := call.listBuffers(threadID)
-	if buffers == nil {
-		buffers = call.listSubmittedBuffers(threadID, offset, size)
-	} else if sumSizes(buffers) > size {
-		// The kernel pins the buffers of one request at a time.
-		buffers = clipBuffers(buffers, offset-min(offset, call.getReadOffset(threadID)), size)
+	isRingRead := call.isRingRead(threadID)
+	var buffers []AddressRange
+	if !isRingRead {
+		buffers = call.listPinnedBuffers(threadID, offset, size)
 	}
-	if buffers == nil && call.isRingRead(threadID) {
+	if buffers == nil && (isRingRead || call.mayPinBuffers()) {
 		mapped, isComplete := listMappedBuffers(threadID, []AddressRange{{end: math.MaxUint64}})
-		return PinnedMappings{Buffers: mapped, IsComplete: isComplete, IsRingRead: true}
+		return PinnedMappings{Buffers: mapped, IsComplete: isComplete, IsRingRead: isRingRead}
 	}
 	isAnonymous := func(entry uint64) bool { return entry&(pagePresentBit|pageFileBit) == pagePresentBit }
-	if buffers != nil && matchAllPages(threadID, buffers, isAnonymous) {
-		return PinnedMappings{IsComplete: true}
+	if buffers == nil || matchAllPages(threadID, buffers, isAnonymous) {
+		return PinnedMappings{IsComplete: true, IsExact: true}
 	}
 	markRepeatedPages(buffers)
 	mapped, isComplete := listMappedBuffers(threadID, buffers)
-	return PinnedMappings{Buffers: mapped, IsComplete: isComplete}
+	return PinnedMappings{Buffers: mapped, IsComplete: isComplete, IsExact: true}
+}
+
+// listPinnedBuffers returns the buffers of a call that has sent a READ for size bytes at offset, or nil if they are unknown.
+func (call SystemCall) listPinnedBuffers(threadID uint32, offset, size uint64) []AddressRange {
+	if call.IsKnown && (call.Number == compatRead || call.Number == compatPread) {
+		if call.Arguments[2] > size {
+			return nil
+		}
+		return []AddressRange{{start: call.Arguments[1], end: call.Arguments[1] + call.Arguments[2]}}
+	}
+	buffers := call.listBuffers(threadID)
+	if buffers == nil {
+		return call.listSubmittedBuffers(threadID, offset, size)
+	}
+	if sumSizes(buffers) > size {
+		// The kernel pins the buffers of one request at a time.
+		return clipBuffers(buffers, offset-min(offset, call.getReadOffset(threadID)), size)
+	}
+	return buffers
+}
+
+// mayPinBuffers reports false for a call that reads into the kernel's own pages, such as sendfile or execve.
+// A thread outside any call has the number -1, and sends a READ only for io_uring.
+func (call SystemCall) mayPinBuffers() bool {
+	return !call.IsKnown || call.Number < 0 || call.Number == unix.SYS_IO_SUBMIT ||
+		slices.Contains(readCalls, call.Number) || slices.Contains(compatReadCalls[runtime.GOARCH], call.Number)
 }
 
 // markRepeatedPages marks each buffer that returns to a page of an earlier one after another page, whose fault can last any time.
@@ -122,10 +165,21 @@ func markRepeatedPages(buffers []AddressRange) {
 	}
 }
 
-// MayHaveDroppedPage reports whether a page that a thread has pinned for buffers may have left its page table since.
-// The table shows only the last pin of a repeated page.
-func MayHaveDroppedPage(threadID uint32, buffers []AddressRange) bool {
-	return slices.ContainsFunc(buffers, func(buffer AddressRange) bool { return buffer.hasRepeatedPage }) || HasAbsentPage(threadID, buffers)
+// MayHaveRemappedPage reports whether the page table of a thread can have another page for buffers than the thread's read has pinned.
+// That takes another thread or a repeated page: the faults for a read's buffers are write faults, which map no neighboring page.
+func MayHaveRemappedPage(threadID uint32, buffers []AddressRange) bool {
+	return slices.ContainsFunc(buffers, func(buffer AddressRange) bool { return buffer.hasRepeatedPage }) || ReadStatus(threadID).getField("Threads") != "1"
+}
+
+// IsDirtyingPages reports whether a thread that was in state waits for the lock of a page that its read has filled.
+// isKnown is false if it does not sleep uninterruptibly, or its stack is hidden.
+func IsDirtyingPages(threadID uint32, state SchedulingState) (isDirtying, isKnown bool) {
+	if !state.IsUninterruptible {
+		return false, false
+	}
+	// This is set_page_dirty_lock, or folio_mark_dirty_lock from Linux 6.13.
+	stack := ReadStack(threadID)
+	return strings.Contains(stack, "_dirty_lock+"), stack != "" && ReadSchedulingState(threadID).IsUninterruptible
 }
 
 // getReadOffset returns the offset in the file at which a read has begun. The descriptor's position changes only when the call ends.
@@ -183,17 +237,11 @@ func listMappedBuffers(threadID uint32, buffers []AddressRange) (mapped map[uint
 
 // HasAbsentPage reports whether the page table of a thread lacks a page of buffers. It reports false if /proc does not show that table.
 func HasAbsentPage(threadID uint32, buffers []AddressRange) bool {
-	return hasPageTables() && !matchAllPages(threadID, buffers, func(entry uint64) bool { return entry&pagePresentBit != 0 })
+	return HasPageTables() && !matchAllPages(threadID, buffers, func(entry uint64) bool { return entry&pagePresentBit != 0 })
 }
 
-// OwnsPageTable reports whether MayHaveDroppedPage misses no drop, because no other thread can have mapped the page again.
-// The thread's own faults for a read's buffers are write faults, which map no neighboring page.
-func OwnsPageTable(threadID uint32) bool {
-	return hasPageTables() && ReadStatus(threadID).getField("Threads") == "1"
-}
-
-// hasPageTables reports whether the kernel has CONFIG_PROC_PAGE_MONITOR.
-var hasPageTables = sync.OnceValue(func() bool { return unix.Access("/proc/self/pagemap", unix.F_OK) == nil })
+// HasPageTables reports whether the kernel has CONFIG_PROC_PAGE_MONITOR.
+var HasPageTables = sync.OnceValue(func() bool { return unix.Access("/proc/self/pagemap", unix.F_OK) == nil })
 
 // matchAllPages reports whether isMatch accepts the page table entry of each page of buffers.
 func matchAllPages(threadID uint32, buffers []AddressRange, isMatch func(entry uint64) bool) bool {

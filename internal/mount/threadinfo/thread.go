@@ -42,6 +42,8 @@ type SchedulingState struct {
 	// IsHidden is set, and nothing else, if the thread exists and /proc does not show it.
 	IsHidden   bool
 	IsRunnable bool
+	// IsUninterruptible is the state D, as in a wait for the lock of a page.
+	IsUninterruptible bool
 	// CPUTicks is its user and system time, in ticks of 10 ms.
 	CPUTicks uint64
 }
@@ -52,7 +54,7 @@ func ReadSchedulingState(threadID uint32) SchedulingState {
 	if err != nil {
 		return SchedulingState{IsHidden: !errors.Is(syscall.Kill(int(threadID), 0), syscall.ESRCH)}
 	}
-	return SchedulingState{IsRunnable: stat.State == "R", CPUTicks: uint64(stat.UTime + stat.STime)}
+	return SchedulingState{IsRunnable: stat.State == "R", IsUninterruptible: stat.State == "D", CPUTicks: uint64(stat.UTime + stat.STime)}
 }
 
 var openProc = sync.OnceValues(procfs.NewDefaultFS)
