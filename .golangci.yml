@@ -51,7 +51,7 @@ linters:
           deny:
             - { pkg: github.com/kivane/kivo/internal/mount, desc: dentry and fusedev may import only supervisor }
         mount-bottom:
-          files: ["${config-path}/internal/mount/{mountapi,supervisor,threadinfo}/**", "!$test"]
+          files: ["${config-path}/internal/mount/{content,mountapi,supervisor,threadinfo}/**", "!$test"]
           deny:
             - { pkg: github.com/kivane/kivo/internal/mount, desc: this package imports no other of the mount }
         # Only kivo mount runs the daemon. Other programs use the packages at the bottom.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/process/wait"
 )
@@ -41,7 +42,7 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 		rollback.lowestSize = min(rollback.lowestSize, attributes.Size)
 	}
 	if reply.opcode == fusedev.OpcodeSetAttr || reply.opcode == fusedev.OpcodeLink {
-		node.size.noteExtension(reply, byteRange{attributes.Size, attributes.Size})
+		node.size.noteExtension(reply, content.Range{Start: attributes.Size, End: attributes.Size})
 	} else {
 		node.size.noteSize(attributes.Size)
 	}

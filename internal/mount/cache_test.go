@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
@@ -406,7 +407,7 @@ func TestRecallDoesNotWaitForThePagesOfAFill(t *testing.T) {
 		file, _ := fixture.open(syscall.O_RDONLY, 1)
 		defer fixture.kernel.block()()
 		fixture.fillPages(file)
-		defer fixture.sizes.trackFill(file.node, wholeFile)()
+		defer fixture.sizes.trackFill(file.node, content.WholeFile)()
 		assert.Equal(t, blockedNotificationTimeout, fixture.recall())
 	})
 }

@@ -14,7 +14,8 @@
 //   - mount decodes requests, calls the client, and grants and revokes the kernel's caches.
 //   - dentry records the kernel's names, directory positions and aliases; fusedev reads and writes the device.
 //   - supervisor outlives the daemon and makes the calls that can block in the kernel; threadinfo reads the state of other
-//     processes from /proc; mountapi is the interface for other programs. These three import none of the others.
+//     processes from /proc; content decides what the kernel may cache of a file; mountapi is the interface
+//     for other programs. These four import none of the others.
 //
 // # Lock order
 //

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/process/wait"
 )
@@ -120,7 +121,7 @@ func (cache *sizeCache) waitForErasure(node *node, size uint64) {
 }
 
 // checkErasedBytes fails with errErasedPage if parts of a write-back of data at offset may have been erased. readFile reads at offset.
-func (cache *sizeCache) checkErasedBytes(node *node, offset uint64, data []byte, parts []byteRange, readFile func([]byte) (int, error)) error {
+func (cache *sizeCache) checkErasedBytes(node *node, offset uint64, data []byte, parts []content.Range, readFile func([]byte) (int, error)) error {
 	cache.mu.Lock()
 	start := uint64(unknownSize)
 	if pending := node.size.erasure; pending != nil {
@@ -136,7 +137,7 @@ func (cache *sizeCache) checkErasedBytes(node *node, offset uint64, data []byte,
 		return err
 	}
 	for _, part := range parts {
-		for index := max(part.start, start) - offset; index < min(part.end-offset, uint64(size)); index++ {
+		for index := max(part.Start, start) - offset; index < min(part.End-offset, uint64(size)); index++ {
 			if data[index] == 0 && saved[index] != 0 {
 				return errErasedPage
 			}

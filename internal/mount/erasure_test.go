@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
@@ -39,7 +40,7 @@ func runErasureTest(t *testing.T, test func(*testing.T, *erasureFixture)) {
 // checkWriteBack writes back page to a file that another mount has since extended to 12 bytes.
 func (fixture *erasureFixture) checkWriteBack(page string) error {
 	synctest.Wait()
-	return fixture.sizes.checkErasedBytes(fixture.node, 0, []byte(page), []byteRange{newByteRange(0, len(page))}, func(saved []byte) (int, error) {
+	return fixture.sizes.checkErasedBytes(fixture.node, 0, []byte(page), []content.Range{content.NewRange(0, len(page))}, func(saved []byte) (int, error) {
 		return bytes.NewReader([]byte("HHHHHHHHHr\x00r")).Read(saved)
 	})
 }

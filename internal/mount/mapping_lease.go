@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 )
 
 const (
@@ -49,7 +50,7 @@ type mappingState struct {
 	lease     *mappingLease
 	isLeasing bool
 	// overwritten holds the pages that a write in progress has added without a lease. Stores to them are ordered before it.
-	overwritten byteRange
+	overwritten content.Range
 	// waiters holds the requests that wait for a lease. waiterAdded is nil, or is closed when one is added.
 	waiters     []*leaseWaiter
 	waiterAdded chan struct{}
@@ -84,14 +85,14 @@ type mappingLease struct {
 	// hasMappableFill is set by a READ on a file that allows a shared writable mapping.
 	hasMappableFill bool
 	// undroppedPages holds the pages whose drop a write has not awaited, until they are filled again; see [pageCache.tryDropLastPage].
-	undroppedPages []byteRange
+	undroppedPages []content.Range
 	// checkedSize is a size that the file has had under the lease.
 	checkedSize uint64
 }
 
 // leaseWaiter is a READ that has locked pages, and cannot fill them yet.
 type leaseWaiter struct {
-	pages byteRange
+	pages content.Range
 	// lease or err is set before done is closed.
 	lease *mappingLease
 	err   error
@@ -153,7 +154,7 @@ func (lease *mappingLease) limitValidityLocked() {
 
 // enterMappingLease returns when a READ of file may fill the pages of bytes. The lease is nil
 // if none is needed, and otherwise the caller must call finishFill.
-func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openFile, bytes byteRange) (*mappingLease, error) {
+func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openFile, bytes content.Range) (*mappingLease, error) {
 	cache, mapping := fileSystem.cache, &file.node.pages.mapping
 	cache.mu.Lock()
 	if mapping.fileCount == 0 {
@@ -165,7 +166,7 @@ func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openF
 		cache.mu.Unlock()
 		return lease, nil
 	}
-	waiter := &leaseWaiter{pages: bytes.roundToPages(), done: make(chan struct{})}
+	waiter := &leaseWaiter{pages: bytes.RoundToPages(), done: make(chan struct{})}
 	mapping.waiters = append(mapping.waiters, waiter)
 	mapping.announceWaiterLocked()
 	if !mapping.isLeasing {
@@ -189,7 +190,7 @@ func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openF
 
 // raiseSizeForLease precedes each fill under lease, which may be nil. Write-back ends at the kernel's size and zeroes the rest of
 // that page, so no page may become dirty while that size is too small. Only this mount changes the size until the lease ends.
-func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease, filled byteRange) error {
+func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease, filled content.Range) error {
 	if lease == nil {
 		return nil
 	}
@@ -200,7 +201,7 @@ func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease, f
 	if lease.isSizeRaised.Load() {
 		return nil
 	}
-	defer cache.sizes.blockFill(file.node, filled.roundToPages())()
+	defer cache.sizes.blockFill(file.node, filled.RoundToPages())()
 	lease.sizeCheck.Lock()
 	defer lease.sizeCheck.Unlock()
 	if lease.isSizeRaised.Load() {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/process/wait"
 )
@@ -79,7 +80,7 @@ func (cache *mappingCache) noteFlush(file *openFile) {
 // dropPages is writeBackPages that drops them.
 func (cache *mappingCache) dropPages(lease *mappingLease) {
 	cache.waitForUnadmittedReads(lease)
-	cache.dropRange(lease.identity, lease.node, wholeFile)
+	cache.dropRange(lease.identity, lease.node, content.WholeFile)
 	if writesBackCopies() {
 		time.Sleep(writeBackDelay)
 	}
@@ -100,7 +101,7 @@ func (cache *mappingCache) waitForCopiedPages(lease *mappingLease) {
 		_ = cache.callWriteBack(lease, cache.kernel.SyncFile) // A write-back that comes too late reports its own failure.
 	}()
 	for deadline := time.Now().Add(maxSyncTime); !wait.UntilClosed(synced, replySlack) && time.Now().Before(deadline); {
-		if locked, _ := cache.findWaiter(lease.node, wholeFile, false); !locked.isEmpty() {
+		if locked, _ := cache.findWaiter(lease.node, content.WholeFile, false); !locked.IsEmpty() {
 			return
 		}
 	}

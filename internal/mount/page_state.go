@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 )
 
 // maxRecentFillCount bounds the ranges of recentFills. Further fills extend the last one.
@@ -43,7 +44,7 @@ type pageState struct {
 	// appendPause is nil unless appends wait for a reader.
 	appendPause *appendPause
 	// recentFills includes every page that was filled since the last write through the page cache.
-	recentFills []byteRange
+	recentFills []content.Range
 	// lastPage is that of the last write through the page cache.
 	lastPage lastWrittenPage
 	// cachedWriteCount counts the writes through the page cache in progress, which may hold page locks.
@@ -69,15 +70,15 @@ type pageState struct {
 
 // lastWrittenPage tracks whether a write holds the lock of its last page until the reply. It does if that page was not up to date.
 type lastWrittenPage struct {
-	bytes byteRange
+	bytes content.Range
 	// mayBeCached is set if the page had entered the cache under the current lease.
 	mayBeCached bool
 	// hasOtherRequest is set by a later fill or write-back of the page, which the write's lock would have prevented.
 	hasOtherRequest bool
 }
 
-func (page *lastWrittenPage) noteRequest(bytes byteRange) {
-	page.hasOtherRequest = page.hasOtherRequest || page.bytes.overlaps(bytes)
+func (page *lastWrittenPage) noteRequest(bytes content.Range) {
+	page.hasOtherRequest = page.hasOtherRequest || page.bytes.Overlaps(bytes)
 }
 
 // getDeadline returns the earliest deadline of any page.
@@ -112,75 +113,75 @@ func (pages *pageState) observeVersion(attributes *client.Attributes, isCurrent 
 }
 
 // mayLagRead reports whether the kernel's pages or size may be older than the result of a direct read.
-func (pages *pageState) mayLagRead(read byteRange) bool {
-	return pages.hasPages || pages.dropped != nil || !read.isEmpty() && read.end > pages.knownSize
+func (pages *pageState) mayLagRead(read content.Range) bool {
+	return pages.hasPages || pages.dropped != nil || !read.IsEmpty() && read.End > pages.knownSize
 }
 
 // noteFill precedes the read of pages. writeLease may be nil.
-func (pages *pageState) noteFill(writeLease *mappingLease, filled byteRange) {
+func (pages *pageState) noteFill(writeLease *mappingLease, filled content.Range) {
 	if count := len(pages.recentFills); count == maxRecentFillCount {
-		pages.recentFills[count-1] = pages.recentFills[count-1].extendTo(filled)
+		pages.recentFills[count-1] = pages.recentFills[count-1].ExtendTo(filled)
 	} else {
 		pages.recentFills = append(pages.recentFills, filled)
 	}
 	pages.lastPage.noteRequest(filled)
 	if writeLease != nil {
-		writeLease.undroppedPages = slices.DeleteFunc(writeLease.undroppedPages, filled.overlaps)
+		writeLease.undroppedPages = slices.DeleteFunc(writeLease.undroppedPages, filled.Overlaps)
 		writeLease.validity.markCurrent(filled)
 		writeLease.limitValidityLocked()
 	}
 }
 
 // noteDirectWrite returns the bytes whose pages must be dropped. Linux 6.1 drops none itself, and 6.6 only before the write.
-func (pages *pageState) noteDirectWrite(changed byteRange) (outdated byteRange) {
+func (pages *pageState) noteDirectWrite(changed content.Range) (outdated content.Range) {
 	if lease := pages.mapping.lease; lease != nil {
 		lease.validity.markSuperseded(changed)
-		lease.noteSizeLocked(changed.end)
+		lease.noteSizeLocked(changed.End)
 	}
 	if pages.readerCount > 0 && (pages.hasPages || pages.dropped != nil) {
 		return changed
 	}
-	return byteRange{}
+	return content.Range{}
 }
 
 // noteCachedWrite is noteDirectWrite for data that the kernel has copied to its pages. Only for an append can changed differ from copied.
-func (pages *pageState) noteCachedWrite(copied, changed byteRange) (outdated byteRange) {
+func (pages *pageState) noteCachedWrite(copied, changed content.Range) (outdated content.Range) {
 	// The kernel unlocks a page before it sends the data. If the page was dropped and filled meanwhile, it lacks them.
-	mayBeReplaced := slices.ContainsFunc(pages.recentFills, copied.overlaps)
-	pages.recentFills, pages.lastPage = nil, lastWrittenPage{bytes: copied.getLastPage()}
+	mayBeReplaced := slices.ContainsFunc(pages.recentFills, copied.Overlaps)
+	pages.recentFills, pages.lastPage = nil, lastWrittenPage{bytes: copied.GetLastPage()}
 	lease := pages.mapping.lease
 	if lease == nil {
 		// Only the pages that the data covers are valid, and they must not stay without a lease.
-		pages.mapping.overwritten = copied.getCoveredPages()
-		return copied.getCoveredPages()
+		pages.mapping.overwritten = copied.GetCoveredPages()
+		return copied.GetCoveredPages()
 	}
 	pages.lastPage.mayBeCached = lease.validity.isLeased(pages.lastPage.bytes)
 	lease.validity.markCurrent(copied)
 	if mayBeReplaced || lease.isEvicting || changed != copied {
 		lease.validity.markSuperseded(copied)
 		lease.validity.markSuperseded(changed)
-		outdated = changed.extendTo(copied)
+		outdated = changed.ExtendTo(copied)
 	}
-	lease.noteSizeLocked(changed.end)
+	lease.noteSizeLocked(changed.End)
 	return outdated
 }
 
 // selectWriteBack returns the lease under which dirty was filled, with the parts to write and its checkedSize.
 // The lease is nil if nothing may be written. With errUnorderedStore, the other bytes of dirty must equal the file.
-func (pages *pageState) selectWriteBack(dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
+func (pages *pageState) selectWriteBack(dirty content.Range) (_ *mappingLease, parts []content.Range, checkedSize uint64, _ error) {
 	pages.lastPage.noteRequest(dirty)
 	mapping := &pages.mapping
 	if lease := mapping.lease; lease != nil {
 		if parts, isLeased := lease.validity.selectWriteBack(dirty); isLeased {
 			lease.hasStores = true
 			// The page can only be dirty without a fill if another thread held its lock, and so a store may have followed the write.
-			if slices.ContainsFunc(lease.undroppedPages, dirty.overlaps) && !slices.Equal(parts, []byteRange{dirty}) {
+			if slices.ContainsFunc(lease.undroppedPages, dirty.Overlaps) && !slices.Equal(parts, []content.Range{dirty}) {
 				return lease, parts, lease.checkedSize, errUnorderedStore
 			}
 			return lease, parts, lease.checkedSize, nil
 		}
 	}
-	if mapping.overwritten.extendTo(dirty) == mapping.overwritten {
+	if mapping.overwritten.ExtendTo(dirty) == mapping.overwritten {
 		return nil, nil, 0, nil
 	}
 	return nil, nil, 0, errUnleasedPages

@@ -6,13 +6,15 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/mount/content"
 )
 
 func TestStoreBehindAnUnfinishedDropFailsItsWriteBack(t *testing.T) {
 	for _, isRefilled := range []bool{false, true} {
 		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 			file, _ := fixture.open(syscall.O_RDWR, 1)
-			lease, page := &mappingLease{node: file.node}, byteRange{0, pageSize}
+			lease, page := &mappingLease{node: file.node}, content.Range{Start: 0, End: content.PageSize}
 			fixture.mappings.installLease(testInode, lease)
 			fixture.pages.noteFill(file.node, lease, page)
 			// The page stays locked, by the write or by a thread that has stalled.
@@ -25,7 +27,7 @@ func TestStoreBehindAnUnfinishedDropFailsItsWriteBack(t *testing.T) {
 			_, parts, _, err := fixture.pages.selectWriteBack(file.node, page)
 			if isRefilled {
 				require.NoError(t, err)
-				assert.Equal(t, []byteRange{page}, parts)
+				assert.Equal(t, []content.Range{page}, parts)
 			} else {
 				assert.ErrorIs(t, err, errUnorderedStore)
 			}

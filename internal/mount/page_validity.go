@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/posix/lockrange"
 )
 
@@ -27,35 +28,35 @@ type pageValidity struct {
 	states lockrange.Set
 }
 
-func encodeState(bytes byteRange, state lockrange.Mode) lockrange.Range {
-	return lockrange.Range{Start: bytes.start, End: bytes.end - 1, Mode: state}
+func encodeState(bytes content.Range, state lockrange.Mode) lockrange.Range {
+	return lockrange.Range{Start: bytes.Start, End: bytes.End - 1, Mode: state}
 }
 
 // markCurrent precedes the read that fills pages, or follows a write through the page cache.
-func (validity *pageValidity) markCurrent(bytes byteRange) {
+func (validity *pageValidity) markCurrent(bytes content.Range) {
 	validity.states.Assign(encodeState(bytes, byteCurrent))
 }
 
 // markSuperseded follows a change that cached pages may lack.
-func (validity *pageValidity) markSuperseded(bytes byteRange) {
+func (validity *pageValidity) markSuperseded(bytes content.Range) {
 	validity.states.Lower(encodeState(bytes, byteSuperseded))
 }
 
 // isLeased reports whether all of bytes have entered the page cache under the lease.
-func (validity *pageValidity) isLeased(bytes byteRange) bool {
+func (validity *pageValidity) isLeased(bytes content.Range) bool {
 	return validity.states.Covers(encodeState(bytes, byteSuperseded))
 }
 
 // selectWriteBack returns the parts of dirty that must be written. It reports false if dirty predates the lease.
-func (validity *pageValidity) selectWriteBack(dirty byteRange) (parts []byteRange, isLeased bool) {
+func (validity *pageValidity) selectWriteBack(dirty content.Range) (parts []content.Range, isLeased bool) {
 	if !validity.isLeased(dirty) {
 		return nil, false
 	}
-	next := dirty.start
+	next := dirty.Start
 	for _, skipped := range (lockrange.Set{encodeState(dirty, byteCurrent)}).ListExcess(validity.states) {
-		parts, next = append(parts, byteRange{next, skipped.Start}), skipped.End+1
+		parts, next = append(parts, content.Range{Start: next, End: skipped.Start}), skipped.End+1
 	}
-	return slices.DeleteFunc(append(parts, byteRange{next, dirty.end}), byteRange.isEmpty), true
+	return slices.DeleteFunc(append(parts, content.Range{Start: next, End: dirty.End}), content.Range.IsEmpty), true
 }
 
 // compact reports false if the ranges exceed their limit even without the unleased ones. Those
@@ -64,7 +65,7 @@ func (validity *pageValidity) compact() bool {
 	if len(validity.states) <= maxValidityRangeCount {
 		return true
 	}
-	compacted := lockrange.Set{encodeState(wholeFile, byteCurrent)}
+	compacted := lockrange.Set{encodeState(content.WholeFile, byteCurrent)}
 	for _, part := range validity.states {
 		compacted.Assign(part)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/process/suspend"
 	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/volume"
@@ -160,7 +161,7 @@ func (cache *pageCache) waitForRecalledPages(drop pageDrop, deadline time.Time) 
 			dropped := make(chan struct{})
 			go func() {
 				defer close(dropped)
-				cache.dropUnlockedPages(drop.inode, drop.node, wholeFile, true)
+				cache.dropUnlockedPages(drop.inode, drop.node, content.WholeFile, true)
 			}()
 			drop.dropped, skipsFills = dropped, true
 		}

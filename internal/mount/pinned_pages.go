@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
@@ -69,7 +70,7 @@ type pinState struct {
 type directRead struct {
 	threadID uint32
 	// requested is the part of the source that the request names.
-	requested byteRange
+	requested content.Range
 	// answered is closed when the reply has been written, and released when the caller is known to have made its pages dirty.
 	answered, released chan struct{}
 	// lockReleases ends the holds of [mappingCache.excludeWrites]. Only the goroutine of the request uses it.
@@ -95,7 +96,7 @@ type directRead struct {
 // listMappedBuffers is [threadinfo.ListPinnedMappings] for the caller of read. It keeps the first result.
 func (read *directRead) listMappedBuffers() map[uint64][]threadinfo.AddressRange {
 	read.listing.Do(func() {
-		read.pinned = threadinfo.ListPinnedMappings(read.threadID, read.requested.start, read.requested.end-read.requested.start)
+		read.pinned = threadinfo.ListPinnedMappings(read.threadID, read.requested.Start, read.requested.End-read.requested.Start)
 		close(read.listed)
 	})
 	return read.pinned.Buffers
@@ -180,7 +181,7 @@ func (cache *mappingCache) noteFillCaller(reply *reply, mapping *mappingState) {
 }
 
 // beginDirectRead records a read until its release.
-func (cache *mappingCache) beginDirectRead(reply *reply, requested byteRange) {
+func (cache *mappingCache) beginDirectRead(reply *reply, requested content.Range) {
 	// The request is served again if its reply has missed the page deadline.
 	isRepeated := reply.directRead != nil
 	if isRepeated {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
@@ -21,7 +22,7 @@ func (fixture *cacheFixture) beginMappedRead() (*handler, *node) {
 	reader := &handler{fileSystem: &fileSystem{cache: fixture.kernelCache}, request: request{ctx: fixture.t.Context(), reply: *fixture.newReply()}}
 	// No thread has this ID, so /proc says nothing about the caller.
 	reader.reply.threadID = math.MaxInt32
-	fixture.mappings.beginDirectRead(&reader.reply, byteRange{0, 1})
+	fixture.mappings.beginDirectRead(&reader.reply, content.Range{Start: 0, End: 1})
 	read := reader.reply.directRead
 	read.listing.Do(func() {
 		read.pinned = threadinfo.PinnedMappings{Buffers: map[uint64][]threadinfo.AddressRange{uint64(testInode): nil}, IsComplete: true}
@@ -31,7 +32,7 @@ func (fixture *cacheFixture) beginMappedRead() (*handler, *node) {
 
 func TestDropsWaitForTheCallerOfAnAnsweredRead(t *testing.T) {
 	for name, drop := range map[string]func(*cacheFixture, *node){
-		"range": func(fixture *cacheFixture, node *node) { fixture.dropRange(testInode, node, wholeFile) },
+		"range": func(fixture *cacheFixture, node *node) { fixture.dropRange(testInode, node, content.WholeFile) },
 		"file":  func(fixture *cacheFixture, _ *node) { fixture.pages.discardPages(testInode) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -86,15 +87,15 @@ func TestDropDuringTheCheckOfAReadRepeatsIt(t *testing.T) {
 
 func TestWriteBackLogForgetsNoRefill(t *testing.T) {
 	var log writeBackLog
-	page, startTime := byteRange{pageSize, 2 * pageSize}, time.Now()
+	page, startTime := content.Range{Start: content.PageSize, End: 2 * content.PageSize}, time.Now()
 	log.noteFill(page)
 	log.noteWriteBack(page, startTime)
-	log.noteFill(byteRange{0, pageSize})
+	log.noteFill(content.Range{Start: 0, End: content.PageSize})
 	assert.Equal(t, writeBackLog{{page, startTime, false}}, log, "the first fill, and another page")
-	log.noteFill(byteRange{0, 2 * pageSize})
+	log.noteFill(content.Range{Start: 0, End: 2 * content.PageSize})
 	for index := range uint64(2 * maxWriteBackCount) {
-		log.noteWriteBack(byteRange{index * pageSize, (index + 1) * pageSize}, startTime.Add(time.Second))
+		log.noteWriteBack(content.Range{Start: index * content.PageSize, End: (index + 1) * content.PageSize}, startTime.Add(time.Second))
 	}
 	require.Len(t, log, maxWriteBackCount)
-	assert.Equal(t, writeBackEntry{byteRange{0, (maxWriteBackCount + 1) * pageSize}, startTime.Add(time.Second), true}, log[0])
+	assert.Equal(t, writeBackEntry{content.Range{Start: 0, End: (maxWriteBackCount + 1) * content.PageSize}, startTime.Add(time.Second), true}, log[0])
 }

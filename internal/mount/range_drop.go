@@ -6,27 +6,30 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 )
 
 // dropRange has the kernel write back and drop the pages that bytes touches. It skips those that wait
 // for a lease or a raise: they are locked, and get their content later.
-func (cache *cacheCore) dropRange(inode client.Inode, node *node, bytes byteRange) {
+func (cache *cacheCore) dropRange(inode client.Inode, node *node, bytes content.Range) {
 	cache.dropUnlockedPages(inode, node, bytes, false)
 }
 
 // dropUnlockedPages is dropRange. With skipsFills it skips the pages of every fill in progress.
-func (cache *cacheCore) dropUnlockedPages(inode client.Inode, node *node, bytes byteRange, skipsFills bool) {
-	if bytes.isEmpty() {
+func (cache *cacheCore) dropUnlockedPages(inode client.Inode, node *node, bytes content.Range, skipsFills bool) {
+	if bytes.IsEmpty() {
 		return
 	}
-	pages := bytes.roundToPages()
+	pages := bytes.RoundToPages()
 	var dropped chan struct{}
 	for {
 		locked, waiterAdded := cache.findWaiter(node, pages, skipsFills)
-		if !locked.isEmpty() {
+		if !locked.IsEmpty() {
 			var parts sync.WaitGroup
-			parts.Go(func() { cache.dropUnlockedPages(inode, node, byteRange{pages.start, locked.start}, skipsFills) })
-			cache.dropUnlockedPages(inode, node, byteRange{locked.end, pages.end}, skipsFills)
+			parts.Go(func() {
+				cache.dropUnlockedPages(inode, node, content.Range{Start: pages.Start, End: locked.Start}, skipsFills)
+			})
+			cache.dropUnlockedPages(inode, node, content.Range{Start: locked.End, End: pages.End}, skipsFills)
 			parts.Wait()
 			return
 		}
@@ -46,25 +49,25 @@ func (cache *cacheCore) dropUnlockedPages(inode client.Inode, node *node, bytes 
 }
 
 // findWaiter returns the pages of a waiter that overlaps pages, or else a channel that is closed when a waiter is added.
-func (cache *cacheCore) findWaiter(node *node, pages byteRange, skipsFills bool) (byteRange, <-chan struct{}) {
+func (cache *cacheCore) findWaiter(node *node, pages content.Range, skipsFills bool) (content.Range, <-chan struct{}) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if index := slices.IndexFunc(node.size.blockedFills, pages.overlaps); index >= 0 {
+	if index := slices.IndexFunc(node.size.blockedFills, pages.Overlaps); index >= 0 {
 		return node.size.blockedFills[index], nil
 	}
-	if index := slices.IndexFunc(node.size.fills, pages.overlaps); skipsFills && index >= 0 {
-		return node.size.fills[index].roundToPages(), nil
+	if index := slices.IndexFunc(node.size.fills, pages.Overlaps); skipsFills && index >= 0 {
+		return node.size.fills[index].RoundToPages(), nil
 	}
 	mapping := &node.pages.mapping
 	for _, waiter := range mapping.waiters {
-		if waiter.pages.overlaps(pages) {
+		if waiter.pages.Overlaps(pages) {
 			return waiter.pages, nil
 		}
 	}
 	if mapping.waiterAdded == nil {
 		mapping.waiterAdded = make(chan struct{})
 	}
-	return byteRange{}, mapping.waiterAdded
+	return content.Range{}, mapping.waiterAdded
 }
 
 func (mapping *mappingState) announceWaiterLocked() {
@@ -74,11 +77,11 @@ func (mapping *mappingState) announceWaiterLocked() {
 	}
 }
 
-func (cache *cacheCore) notifyDrop(inode client.Inode, node *node, pages byteRange, waitsForLocks bool) {
+func (cache *cacheCore) notifyDrop(inode client.Inode, node *node, pages content.Range, waitsForLocks bool) {
 	cache.metrics.countNotification("pages")
 	// This fails only if the inode or the connection is gone.
 	_ = cache.runDrop(node, func() error {
-		return cache.kernel.DropRange(cache.getNodeID(inode), pages.start, pages.end-pages.start, waitsForLocks)
+		return cache.kernel.DropRange(cache.getNodeID(inode), pages.Start, pages.End-pages.Start, waitsForLocks)
 	})
 	cache.mu.Lock()
 	defer cache.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
@@ -41,7 +42,7 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 		read = handler.fillPages
 		handler.cache.mappings.noteFillCaller(&handler.reply, &file.node.pages.mapping)
 	} else {
-		handler.cache.mappings.beginDirectRead(&handler.reply, newByteRange(input.Offset, len(buffer)))
+		handler.cache.mappings.beginDirectRead(&handler.reply, content.NewRange(input.Offset, len(buffer)))
 		if err := handler.cache.mappings.prepareDirectRead(handler.ctx, handler.reply.directRead); err != nil {
 			return nil, getStatus(err)
 		}
@@ -62,10 +63,10 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer []byte, offset uint64) (int, error) {
 	cache := handler.cache
 	if !cache.pages.canMapDirectFiles() && cache.mappings.getMappingLease(file.node) != nil {
-		cache.dropRange(file.inode, file.node, newByteRange(offset, len(buffer)))
+		cache.dropRange(file.inode, file.node, content.NewRange(offset, len(buffer)))
 	}
 	size, err := handle.ReadAt(handler.ctx, buffer, int64(offset))
-	if err != nil || !cache.pages.mayLagRead(file.node, newByteRange(offset, size)) {
+	if err != nil || !cache.pages.mayLagRead(file.node, content.NewRange(offset, size)) {
 		return size, err
 	}
 	fetchTime := time.Now()
@@ -82,7 +83,7 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 	if file.isMappingRefused.Load() {
 		return 0, errMappingRefused
 	}
-	requested := newByteRange(offset, len(buffer))
+	requested := content.NewRange(offset, len(buffer))
 	defer handler.cache.sizes.trackFill(file.node, requested)()
 	handler.startWatch(file.inode)
 	writeLease, err := handler.enterMappingLease(handler.ctx, file, requested)
@@ -110,7 +111,7 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 		return handle.ReadLatestAt(handler.ctx, buffer, int64(offset))
 	})
 	if err == nil {
-		handler.reply.pageDeadline = handler.cache.pages.finishFill(file, lease, newByteRange(offset, size), size < len(buffer))
+		handler.reply.pageDeadline = handler.cache.pages.finishFill(file, lease, content.NewRange(offset, size), size < len(buffer))
 	}
 	return size, err
 }
@@ -147,17 +148,17 @@ func (cache *pageCache) beginFill(file *openFile) (pageLease, error) {
 }
 
 // finishFill returns the deadline of bytes that were read under lease.
-func (cache *pageCache) finishFill(file *openFile, lease pageLease, read byteRange, isShort bool) time.Time {
+func (cache *pageCache) finishFill(file *openFile, lease pageLease, read content.Range, isShort bool) time.Time {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	pages := &file.node.pages
 	if isShort {
 		// The kernel takes a short read for the end of the file.
-		pages.knownSize = min(pages.knownSize, read.end)
-		file.node.size.rollback.lowestSize = min(file.node.size.rollback.lowestSize, read.end)
+		pages.knownSize = min(pages.knownSize, read.End)
+		file.node.size.rollback.lowestSize = min(file.node.size.rollback.lowestSize, read.End)
 	}
-	if writeLease := pages.mapping.lease; writeLease != nil && !read.isEmpty() {
-		writeLease.noteSizeLocked(read.end)
+	if writeLease := pages.mapping.lease; writeLease != nil && !read.IsEmpty() {
+		writeLease.noteSizeLocked(read.End)
 	}
 	if pages.latestVersion == lease.version {
 		return pages.deadline
@@ -171,13 +172,13 @@ func (cache *pageCache) getRecallTime(node *node) time.Time {
 	return node.pages.recallTime
 }
 
-func (cache *pageCache) mayLagRead(node *node, read byteRange) bool {
+func (cache *pageCache) mayLagRead(node *node, read content.Range) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return node.pages.mayLagRead(read)
 }
 
-func (cache *pageCache) noteFill(node *node, writeLease *mappingLease, pages byteRange) {
+func (cache *pageCache) noteFill(node *node, writeLease *mappingLease, pages content.Range) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.pages.mapping.pins.writeBacks.noteFill(pages)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
@@ -25,25 +26,25 @@ const maxWriteBackCount = 256
 type writeBackLog []writeBackEntry
 
 type writeBackEntry struct {
-	pages byteRange
+	pages content.Range
 	time  time.Time
 	// isRefilled is set if one of pages has been filled since its write-back.
 	isRefilled bool
 }
 
-func (log *writeBackLog) noteWriteBack(pages byteRange, now time.Time) {
-	entries := slices.DeleteFunc(*log, func(entry writeBackEntry) bool { return !entry.isRefilled && pages.extendTo(entry.pages) == pages })
+func (log *writeBackLog) noteWriteBack(pages content.Range, now time.Time) {
+	entries := slices.DeleteFunc(*log, func(entry writeBackEntry) bool { return !entry.isRefilled && pages.ExtendTo(entry.pages) == pages })
 	if len(entries) == maxWriteBackCount {
-		entries[1].pages, entries[1].isRefilled = entries[1].pages.extendTo(entries[0].pages), entries[0].isRefilled || entries[1].isRefilled
+		entries[1].pages, entries[1].isRefilled = entries[1].pages.ExtendTo(entries[0].pages), entries[0].isRefilled || entries[1].isRefilled
 		entries = entries[1:]
 	}
 	entries = append(entries, writeBackEntry{pages: pages, time: now})
 	*log = entries
 }
 
-func (log *writeBackLog) noteFill(pages byteRange) {
+func (log *writeBackLog) noteFill(pages content.Range) {
 	for index, entry := range *log {
-		(*log)[index].isRefilled = entry.isRefilled || entry.pages.overlaps(pages)
+		(*log)[index].isRefilled = entry.isRefilled || entry.pages.Overlaps(pages)
 	}
 }
 
@@ -53,7 +54,7 @@ func (log *writeBackLog) listWrittenBack(buffers []threadinfo.AddressRange, star
 		if entry.time.Before(startTime) {
 			continue
 		}
-		clipped := threadinfo.ClipToFileRange(buffers, entry.pages.start, entry.pages.end)
+		clipped := threadinfo.ClipToFileRange(buffers, entry.pages.Start, entry.pages.End)
 		if parts = append(parts, clipped...); entry.isRefilled {
 			refilledParts = append(refilledParts, clipped...)
 		}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
@@ -101,7 +102,7 @@ func (cache *pageCache) noteAppendEnd(node *node, kernelEnd, size uint64) {
 	if size == kernelEnd {
 		node.pages.knownSize = max(node.pages.knownSize, size)
 	} else if size < kernelEnd {
-		node.size.excessEnds = node.size.excessEnds.extendTo(newByteRange(kernelEnd, 1))
+		node.size.excessEnds = node.size.excessEnds.ExtendTo(content.NewRange(kernelEnd, 1))
 	}
 }
 
@@ -111,7 +112,7 @@ func (handler *handler) raiseBeyondExcess(file *openFile, end uint64) error {
 	cache.mu.Lock()
 	excessEnds := state.excessEnds
 	cache.mu.Unlock()
-	if excessEnds.isEmpty() || end <= excessEnds.start {
+	if excessEnds.IsEmpty() || end <= excessEnds.Start {
 		return nil
 	}
 	fetchTime := time.Now()
@@ -121,9 +122,9 @@ func (handler *handler) raiseBeyondExcess(file *openFile, end uint64) error {
 	}
 	cache.mu.Lock()
 	// A fill cannot drop pages. The reader stops at a padded one anyway, and at the size of a reload.
-	canRaise := state.getPaddedBytes(attributes.Size).isEmpty() && len(state.reloadSizes) == 0
+	canRaise := state.getPaddedBytes(attributes.Size).IsEmpty() && len(state.reloadSizes) == 0
 	if canRaise && state.excessEnds == excessEnds {
-		state.excessEnds.start = max(excessEnds.start, attributes.Size)
+		state.excessEnds.Start = max(excessEnds.Start, attributes.Size)
 	}
 	if !canRaise || file.node.pages.knownSize >= attributes.Size {
 		cache.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
@@ -22,9 +23,9 @@ type sizeState struct {
 	// changed is nil, or is closed when a count has decreased.
 	changed chan struct{}
 	// blockedFills holds the pages of the fills that wait for raises. Drops skip them.
-	blockedFills []byteRange
+	blockedFills []content.Range
 	// fills holds the pages of all fills in progress.
-	fills []byteRange
+	fills []content.Range
 	// reloadSizes holds the sizes that the reloads in progress are to store.
 	reloadSizes []uint64
 	// reloadTarget is that of the latest one.
@@ -115,7 +116,7 @@ func (cache *sizeCache) beginAdmittedRaiseLocked(inode client.Inode, node *node,
 	state := &node.size
 	state.raiseCount++
 	state.noteSize(size)
-	if padded := state.getPaddedBytes(size); !holdsPageLocks && !padded.isEmpty() {
+	if padded := state.getPaddedBytes(size); !holdsPageLocks && !padded.IsEmpty() {
 		dropSequence := state.beginDrop()
 		cache.mu.Unlock()
 		cache.dropRange(inode, node, padded)
@@ -128,9 +129,9 @@ func (cache *sizeCache) beginAdmittedRaiseLocked(inode client.Inode, node *node,
 }
 
 // admitExtension precedes a reply whose caller then raises the size to the end of written.
-func (handler *handler) admitExtension(file *openFile, written byteRange, holdsPageLocks bool) {
+func (handler *handler) admitExtension(file *openFile, written content.Range, holdsPageLocks bool) {
 	cache := handler.cache
-	cache.sizes.beginRaise(file.inode, file.node, written.end, holdsPageLocks)
+	cache.sizes.beginRaise(file.inode, file.node, written.End, holdsPageLocks)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	file.node.size.noteExtension(&handler.reply, written)
@@ -138,7 +139,7 @@ func (handler *handler) admitExtension(file *openFile, written byteRange, holdsP
 }
 
 // admitAllocation is admitExtension for a FALLOCATE. The kernel ignores lowerings until its reply, so they yield to it.
-func (handler *handler) admitAllocation(file *openFile, allocated byteRange) {
+func (handler *handler) admitAllocation(file *openFile, allocated content.Range) {
 	setAllocating := func(isAllocating bool) {
 		handler.cache.mu.Lock()
 		defer handler.cache.mu.Unlock()
@@ -179,7 +180,7 @@ func (cache *sizeCache) trackBuffering(node *node) (finish func()) {
 }
 
 // trackFill returns the function that ends the fill of pages.
-func (cache *sizeCache) trackFill(node *node, pages byteRange) (finish func()) {
+func (cache *sizeCache) trackFill(node *node, pages content.Range) (finish func()) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.size.fills = append(node.size.fills, pages)

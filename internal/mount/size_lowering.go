@@ -10,27 +10,28 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
 // readWithinSize repeats read until it fills all of requested, or the kernel's size is within its end. writeLease may be nil.
-func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease, requested byteRange, read func() (int, error)) (int, error) {
+func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease, requested content.Range, read func() (int, error)) (int, error) {
 	cache := handler.cache
 	isLowering, remainingTime := false, maxLoweringTime
 	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); ; {
 		size, err := read()
-		end := requested.start + uint64(size)
+		end := requested.Start + uint64(size)
 		if err == nil {
 			err = handler.raiseBeyondExcess(file, end)
 		}
-		if err != nil || end == requested.end || cache.sizes.admitShortFill(file.node, end) {
+		if err != nil || end == requested.End || cache.sizes.admitShortFill(file.node, end) {
 			return size, err
 		}
 		if !isLowering {
 			// The file may only have grown since the read.
-			cache.sizes.beginLowering(file.node, requested.roundToPages(), end)
+			cache.sizes.beginLowering(file.node, requested.RoundToPages(), end)
 			defer cache.sizes.endLowering(file.node)
 			defer cache.sizes.notePaddedReader(file.node, handler.reply.threadID)
 			if writeLease != nil {
@@ -59,7 +60,7 @@ func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease,
 		err = cache.sizes.lowerSize(target, file.node, end)
 		// Only the waits between attempts count. A read or a reload may wait for another region, and then be outdated.
 		deadline := time.Now().Add(remainingTime)
-		if errors.Is(err, supervisor.ErrLargerSize) && cache.sizes.yieldToAllocation(file.node, requested.roundToPages(), end, &deadline) {
+		if errors.Is(err, supervisor.ErrLargerSize) && cache.sizes.yieldToAllocation(file.node, requested.RoundToPages(), end, &deadline) {
 			remainingTime = time.Until(deadline)
 			continue
 		}
@@ -93,19 +94,19 @@ func (cache *sizeCache) admitShortFill(node *node, end uint64) bool {
 }
 
 // beginLowering returns when no raise is in progress, for a caller that has locked pages and seen the size end. endLowering follows.
-func (cache *sizeCache) beginLowering(node *node, pages byteRange, end uint64) {
+func (cache *sizeCache) beginLowering(node *node, pages content.Range, end uint64) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.beginLoweringLocked(node, pages, end)
 }
 
-func (cache *sizeCache) beginLoweringLocked(node *node, pages byteRange, end uint64) {
+func (cache *sizeCache) beginLoweringLocked(node *node, pages content.Range, end uint64) {
 	node.size.beginLowering(end)
 	cache.blockFillLocked(node, pages, func() bool { return node.size.raiseCount == 0 })
 }
 
 // blockFillLocked is waitForSizeLocked for a fill of pages that reads again afterwards.
-func (cache *sizeCache) blockFillLocked(node *node, pages byteRange, isReady func() bool) {
+func (cache *sizeCache) blockFillLocked(node *node, pages content.Range, isReady func() bool) {
 	state := &node.size
 	state.blockedFills = append(state.blockedFills, pages)
 	node.pages.mapping.announceWaiterLocked()
@@ -114,7 +115,7 @@ func (cache *sizeCache) blockFillLocked(node *node, pages byteRange, isReady fun
 }
 
 // blockFill makes drops skip the pages of a fill that has not read yet, until the result is called.
-func (cache *sizeCache) blockFill(node *node, pages byteRange) (unblock func()) {
+func (cache *sizeCache) blockFill(node *node, pages content.Range) (unblock func()) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.size.blockedFills = append(node.size.blockedFills, pages)
@@ -128,7 +129,7 @@ func (cache *sizeCache) blockFill(node *node, pages byteRange) (unblock func()) 
 
 // yieldToAllocation suspends the caller's lowering until admitAllocation has returned, which renews deadline, or until deadline.
 // It reports whether it did.
-func (cache *sizeCache) yieldToAllocation(node *node, pages byteRange, end uint64, deadline *time.Time) bool {
+func (cache *sizeCache) yieldToAllocation(node *node, pages content.Range, end uint64, deadline *time.Time) bool {
 	state := &node.size
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
@@ -164,7 +165,7 @@ func (cache *sizeCache) endLowering(node *node) {
 // A direct write drops the pages that it overlaps, before its request and after its reply, and holds the inode's lock meanwhile.
 // So the lock's holder may wait for the fill. For a readahead it then reports false. A single page can be answered,
 // once the caller of the extension sleeps and no other fill blocks it: it has finished, or drops this page before it raises the size.
-func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, pages byteRange, end uint64) bool {
+func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, pages content.Range, end uint64) bool {
 	state := &node.size
 	cache.mu.Lock()
 	pending := state.getExtensionBeyond(end)
@@ -182,20 +183,20 @@ func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, p
 			state.extension = nil
 		}
 	}()
-	written := pending.written.roundToPages()
+	written := pending.written.RoundToPages()
 	// The caller drops pages in ascending order.
-	mayBlockCaller := func(other byteRange) bool { return other.overlaps(written) && other.start > pages.start }
+	mayBlockCaller := func(other content.Range) bool { return other.Overlaps(written) && other.Start > pages.Start }
 	for activeTime := time.Now(); !wait.UntilClosed(locked, blockedNotificationTimeout); {
 		cache.mu.Lock()
 		isPending, isBlockedElsewhere := state.getExtensionBeyond(end) == pending, slices.ContainsFunc(state.fills, mayBlockCaller)
 		cache.mu.Unlock()
-		if !isPending || pages.end-pages.start > pageSize {
+		if !isPending || pages.End-pages.Start > content.PageSize {
 			return !isPending
 		}
 		isAnswered, caller := pending.isAnswered.Load(), cache.readScheduling(pending.threadID)
 		if !isAnswered || caller.IsRunnable || isBlockedElsewhere {
 			activeTime = time.Now()
-		} else if !caller.IsHidden && pages.overlaps(written) || time.Since(activeTime) > replySlack {
+		} else if !caller.IsHidden && pages.Overlaps(written) || time.Since(activeTime) > replySlack {
 			break
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
@@ -18,16 +19,16 @@ func TestLoweringYieldsToAnAllocation(t *testing.T) {
 		const end = 100
 		cache := &kernelCache{cacheCore: &cacheCore{}}
 		cache.sizes = &sizeCache{cache.cacheCore}
-		file, pages, deadline := &openFile{node: &node{}}, byteRange{0, pageSize}, time.Now().Add(maxLoweringTime)
+		file, pages, deadline := &openFile{node: &node{}}, content.Range{Start: 0, End: content.PageSize}, time.Now().Add(maxLoweringTime)
 		state := &file.node.size
 		yield := func() bool { return cache.sizes.yieldToAllocation(file.node, pages, end, &deadline) }
 		cache.sizes.beginLowering(file.node, pages, end)
 		require.False(t, yield(), "no allocation is in progress")
-		go (&handler{fileSystem: &fileSystem{cache: cache}}).admitAllocation(file, byteRange{0, 1})
+		go (&handler{fileSystem: &fileSystem{cache: cache}}).admitAllocation(file, content.Range{Start: 0, End: 1})
 		synctest.Wait()
 
 		// A second lowering keeps the allocation waiting.
-		cache.sizes.beginLowering(file.node, byteRange{}, end)
+		cache.sizes.beginLowering(file.node, content.Range{}, end)
 		require.True(t, yield())
 		require.Equal(t, deadline, time.Now())
 		require.False(t, yield(), "the deadline has passed")
@@ -78,7 +79,7 @@ func TestShortFillFailsOnlyIfTheKernelKeepsALargerSize(t *testing.T) {
 			file.node.size.noteSize(500)
 			reader := &handler{fileSystem: &fileSystem{cache: fixture.kernelCache}}
 			reader.ctx = t.Context()
-			_, err := reader.readWithinSize(file, nil, byteRange{0, pageSize}, func() (int, error) {
+			_, err := reader.readWithinSize(file, nil, content.Range{Start: 0, End: content.PageSize}, func() (int, error) {
 				time.Sleep(2 * maxLoweringTime)
 				return 100, nil
 			})

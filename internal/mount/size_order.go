@@ -3,6 +3,8 @@ package mount
 import (
 	"math"
 	"sync/atomic"
+
+	"github.com/kivane/kivo/internal/mount/content"
 )
 
 // unknownSize is the upper bound of a size that an earlier daemon may have set.
@@ -27,7 +29,7 @@ type sizeOrder struct {
 	// extension is the last one, until its caller is known to have released the inode's lock.
 	extension *extension
 	// excessEnds includes the sizes that appends have set beyond the end of the file. One can lie inside a later record.
-	excessEnds byteRange
+	excessEnds content.Range
 
 	raiseCount, loweringCount int
 	// lowestEnd is the lowest size that a lowering in progress has seen.
@@ -37,7 +39,7 @@ type sizeOrder struct {
 // extension is a reply whose caller raises the size under the inode's lock when it wakes. No notification cancels that.
 type extension struct {
 	// written ends at the new size. Linux 7.3 drops its pages before it raises the size, and 6.1 does not.
-	written  byteRange
+	written  content.Range
 	threadID uint32
 	// isAnswered is set once the reply has been written.
 	isAnswered atomic.Bool
@@ -67,21 +69,21 @@ func (order *sizeOrder) noteSize(size uint64) {
 }
 
 // noteExtension is noteSize for a reply that is an extension.
-func (order *sizeOrder) noteExtension(reply *reply, written byteRange) {
-	order.noteSize(written.end)
+func (order *sizeOrder) noteExtension(reply *reply, written content.Range) {
+	order.noteSize(written.End)
 	order.extension = &extension{written: written, threadID: reply.threadID}
 	reply.extension = order.extension
 }
 
 // noteLostAppends notes that the kernel's size may count appends that never reach the file.
 func (order *sizeOrder) noteLostAppends() {
-	order.excessEnds = order.excessEnds.extendTo(byteRange{0, min(order.upperBound, wholeFile.end) + 1})
+	order.excessEnds = order.excessEnds.ExtendTo(content.Range{Start: 0, End: min(order.upperBound, content.WholeFile.End) + 1})
 }
 
 // getExtensionBeyond returns the extension that may have yet to raise the size beyond end, or nil.
 // It never expires, because its caller can stall for any time.
 func (order *sizeOrder) getExtensionBeyond(end uint64) *extension {
-	if latest := order.extension; latest != nil && latest.written.end > end {
+	if latest := order.extension; latest != nil && latest.written.End > end {
 		return latest
 	}
 	return nil
@@ -97,11 +99,11 @@ func (order *sizeOrder) admitShortFill(end uint64) bool {
 }
 
 // getPaddedBytes returns the bytes whose pages must be dropped before the kernel gets size.
-func (order *sizeOrder) getPaddedBytes(size uint64) byteRange {
+func (order *sizeOrder) getPaddedBytes(size uint64) content.Range {
 	if pad := order.padding.merge(order.droppingPadding); pad.isBelow(size) {
-		return byteRange{pad.start, wholeFile.end}
+		return content.Range{Start: pad.start, End: content.WholeFile.End}
 	}
-	return byteRange{}
+	return content.Range{}
 }
 
 // beginDrop precedes a drop of all padded pages. Its result is for endDrop.

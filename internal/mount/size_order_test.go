@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/kivane/kivo/internal/mount/content"
 )
 
 func TestShortFillIsAdmittedOnlyAtTheUpperBound(t *testing.T) {
@@ -13,7 +15,7 @@ func TestShortFillIsAdmittedOnlyAtTheUpperBound(t *testing.T) {
 	assert.Empty(t, order.getPaddedBytes(600))
 	assert.True(t, order.admitShortFill(500))
 	assert.Empty(t, order.getPaddedBytes(500))
-	assert.Equal(t, byteRange{500, wholeFile.end}, order.getPaddedBytes(501))
+	assert.Equal(t, content.Range{Start: 500, End: content.WholeFile.End}, order.getPaddedBytes(501))
 }
 
 func TestPaddingLastsUntilTheLatestDropHasCompleted(t *testing.T) {
@@ -24,14 +26,14 @@ func TestPaddingLastsUntilTheLatestDropHasCompleted(t *testing.T) {
 	second := order.beginDrop()
 	order.addPadding(300)
 	order.endDrop(first)
-	assert.Equal(t, uint64(100), order.getPaddedBytes(400).start)
+	assert.Equal(t, uint64(100), order.getPaddedBytes(400).Start)
 	order.endDrop(second)
-	assert.Equal(t, uint64(300), order.getPaddedBytes(400).start)
+	assert.Equal(t, uint64(300), order.getPaddedBytes(400).Start)
 }
 
 func TestCheckLowersTheUpperBoundOnlyIfNothingCanRaiseTheSize(t *testing.T) {
 	ignore := func(*sizeOrder) {}
-	extend := func(order *sizeOrder) { order.noteExtension(&reply{}, byteRange{500, 600}) }
+	extend := func(order *sizeOrder) { order.noteExtension(&reply{}, content.Range{Start: 500, End: 600}) }
 	for name, test := range map[string]struct {
 		before, during          func(*sizeOrder)
 		isConfirmed, isAdmitted bool
@@ -58,5 +60,5 @@ func TestAnySizeMayBeExcessAfterLostAppends(t *testing.T) {
 	var order sizeOrder
 	order.noteSize(500)
 	order.noteLostAppends()
-	assert.Equal(t, byteRange{0, 501}, order.excessEnds)
+	assert.Equal(t, content.Range{Start: 0, End: 501}, order.excessEnds)
 }

@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 )
 
 // Fallocate takes the modes that Linux passes on.
@@ -43,24 +44,24 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	// The kernel extends its size as it does after a write.
 	cache.pages.endWrite(file, &writeRequest{offset: input.Offset + input.Length, isDirect: true}, err == nil && !allocation.KeepsSize)
 	if !allocation.KeepsSize {
-		handler.admitAllocation(file, byteRange{input.Offset, input.Offset + input.Length})
+		handler.admitAllocation(file, content.Range{Start: input.Offset, End: input.Offset + input.Length})
 	}
 	return getStatus(err)
 }
 
 // allocate returns the bytes whose pages must be dropped. To the page cache, an erasure is a direct write of zeros.
-func (handler *handler) allocate(file *openFile, handle *client.Handle, allocation client.Allocation) (outdated byteRange, _ error) {
+func (handler *handler) allocate(file *openFile, handle *client.Handle, allocation client.Allocation) (outdated content.Range, _ error) {
 	defer handler.cache.sizes.trackBuffering(file.node)()
 	mapping := &file.node.pages.mapping
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
 	if err := handle.Allocate(handler.ctx, allocation); err != nil || !allocation.IsErasing {
-		return byteRange{}, err
+		return content.Range{}, err
 	}
 	attributes, err := handler.getAttributes(handler.ctx, file.inode)
-	erased := byteRange{uint64(allocation.Offset), min(uint64(allocation.Offset+allocation.Length), attributes.Size)}
-	if err != nil || erased.isEmpty() {
-		return byteRange{}, err
+	erased := content.Range{Start: uint64(allocation.Offset), End: min(uint64(allocation.Offset+allocation.Length), attributes.Size)}
+	if err != nil || erased.IsEmpty() {
+		return content.Range{}, err
 	}
 	return handler.cache.pages.noteDirectWrite(file.node, erased), nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/client/writebuffer"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
@@ -91,7 +92,7 @@ func (table *splitAppendTable) getAll() []*splitAppend {
 
 func (split *splitAppend) isContinuedBy(file *openFile, threadID uint32, next *writeRequest) bool {
 	return file == split.file && threadID == split.threadID && next.isAppend &&
-		next.call == split.parts.call && next.offset == split.parts.getBytes().end
+		next.call == split.parts.call && next.offset == split.parts.getBytes().End
 }
 
 // waitForOutcome reports false if the call is still in progress, and true if it has ended or another request has claimed its parts.
@@ -118,7 +119,7 @@ func (split *splitAppend) waitForOutcome() bool {
 // The kernel then ends a request at a partial page that is not cached, and sends the rest in a second one.
 func (request *writeRequest) mayBeFirstPart() bool {
 	bytes := request.getBytes()
-	return !request.isDirect && bytes.end%pageSize == 0 && bytes.end-bytes.start < pageSize
+	return !request.isDirect && bytes.End%content.PageSize == 0 && bytes.End-bytes.Start < content.PageSize
 }
 
 // getSplitSize reports whether request is held as the first part of an append, and returns the size of the call or 0.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
@@ -114,8 +115,8 @@ type writeRequest struct {
 	hold *client.LeaseHold
 }
 
-func (request *writeRequest) getBytes() byteRange {
-	return newByteRange(request.offset, len(request.data))
+func (request *writeRequest) getBytes() content.Range {
+	return content.NewRange(request.offset, len(request.data))
 }
 
 // writeData returns when no cached page lacks the data.
@@ -133,7 +134,7 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 	}
 	// A fill may have overlapped the write.
 	cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
-	if !outdated.isEmpty() {
+	if !outdated.IsEmpty() {
 		cache.pages.dropAfterWrite(file, outdated, &request)
 	}
 	cache.pages.endWrite(file, &request, err == nil)
@@ -141,7 +142,7 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 		file.node.waitForReloads()
 	}
 	if err == nil && request.isAppend && request.isDirect {
-		handler.refreshAfterAppend(file, request.getBytes().end)
+		handler.refreshAfterAppend(file, request.getBytes().End)
 	}
 	// After an error too, because earlier requests of the same call raise the size only now.
 	handler.admitExtension(file, request.getBytes(), !request.isDirect)
@@ -149,7 +150,7 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 }
 
 // bufferWrite returns the bytes whose pages must be dropped.
-func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, request *writeRequest) (outdated byteRange, err error) {
+func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, request *writeRequest) (outdated content.Range, err error) {
 	defer handler.cache.sizes.trackBuffering(file.node)()
 	mapping := &file.node.pages.mapping
 	mapping.writes.Lock()
@@ -163,18 +164,18 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 		}
 		return handle.WriteAt(handler.ctx, request.data, int64(request.offset))
 	}); err != nil {
-		return byteRange{}, err
+		return content.Range{}, err
 	}
 	changed, size := request.getBytes(), uint64(len(request.data))
 	if request.isAppend {
 		if handler.cache.mappings.getMappingLease(file.node) != nil {
 			// The lease is exclusive, so the data ends the file. After an error the kernel's offset is the best estimate.
 			if attributes, err := handler.getAttributes(handler.ctx, file.inode); err == nil && attributes.Size >= size {
-				changed = byteRange{attributes.Size - size, attributes.Size}
+				changed = content.Range{Start: attributes.Size - size, End: attributes.Size}
 			}
 		} else if request.isDirect {
 			// No page is dirty, and refreshAfterAppend drops the outdated ones.
-			return byteRange{}, nil
+			return content.Range{}, nil
 		}
 	}
 	if request.isDirect {
@@ -185,15 +186,15 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 
 // dropAfterWrite drops the pages of outdated. A write through the page cache keeps its last page
 // locked if it covers only part of it and the rest is not cached, so that drop may complete after the reply.
-func (cache *pageCache) dropAfterWrite(file *openFile, outdated byteRange, request *writeRequest) {
+func (cache *pageCache) dropAfterWrite(file *openFile, outdated content.Range, request *writeRequest) {
 	copied := request.getBytes()
-	last := copied.getLastPage()
-	if request.isDirect || !outdated.overlaps(last) || copied.getCoveredPages().overlaps(last) {
+	last := copied.GetLastPage()
+	if request.isDirect || !outdated.Overlaps(last) || copied.GetCoveredPages().Overlaps(last) {
 		cache.dropRange(file.inode, file.node, outdated)
 		return
 	}
-	cache.dropRange(file.inode, file.node, byteRange{outdated.start, last.start})
-	cache.dropRange(file.inode, file.node, byteRange{last.end, outdated.end})
+	cache.dropRange(file.inode, file.node, content.Range{Start: outdated.Start, End: last.Start})
+	cache.dropRange(file.inode, file.node, content.Range{Start: last.End, End: outdated.End})
 	if !cache.tryDropLastPage(file) {
 		cache.notifyDrop(file.inode, file.node, last, false)
 	}
@@ -218,7 +219,7 @@ func (cache *pageCache) tryDropLastPage(file *openFile) bool {
 		return true
 	}
 	cache.mu.Lock()
-	hasOtherHolder := file.node.pages.lastPage.hasOtherRequest || slices.ContainsFunc(file.node.size.fills, page.bytes.overlaps)
+	hasOtherHolder := file.node.pages.lastPage.hasOtherRequest || slices.ContainsFunc(file.node.size.fills, page.bytes.Overlaps)
 	if lease := file.node.pages.mapping.lease; lease != nil && !hasOtherHolder {
 		lease.undroppedPages = append(lease.undroppedPages, page.bytes)
 	}
@@ -237,7 +238,7 @@ func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSucces
 	if !request.isDirect {
 		pages.cachedWriteCount--
 	}
-	pages.mapping.overwritten = byteRange{}
+	pages.mapping.overwritten = content.Range{}
 	if lease := pages.mapping.lease; lease != nil {
 		lease.limitValidityLocked()
 	}
@@ -247,10 +248,10 @@ func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSucces
 		file.node.size.noteLostAppends()
 	}
 	if isSuccessful && !request.isAppend {
-		pages.knownSize = max(pages.knownSize, request.getBytes().end)
+		pages.knownSize = max(pages.knownSize, request.getBytes().End)
 	}
 	if isSuccessful {
-		file.node.size.rollback.noteWrite(request.getBytes().end, pages.knownSize, request.mayBePart, time.Now())
+		file.node.size.rollback.noteWrite(request.getBytes().End, pages.knownSize, request.mayBePart, time.Now())
 	}
 }
 
@@ -263,7 +264,7 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
 
-	dirty := newByteRange(offset, len(data))
+	dirty := content.NewRange(offset, len(data))
 	lease, parts, size, err := cache.pages.selectWriteBack(file.node, dirty)
 	if errors.Is(err, errUnorderedStore) {
 		err = handler.checkSkippedBytes(handle, offset, data, parts)
@@ -271,7 +272,7 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 	if lease == nil || err != nil {
 		return err
 	}
-	if len(parts) > 0 && size < parts[len(parts)-1].end {
+	if len(parts) > 0 && size < parts[len(parts)-1].End {
 		// The kernel's size may predate another mount's truncation, and a store never extends a file.
 		attributes, err := handler.getAttributes(handler.ctx, file.inode)
 		if err != nil {
@@ -285,11 +286,11 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 		return err
 	}
 	for _, part := range parts {
-		if part.end = min(part.end, size); part.isEmpty() {
+		if part.End = min(part.End, size); part.IsEmpty() {
 			break
 		}
 		if err := file.bufferChange(func() error {
-			return handle.WritePinned(handler.ctx, lease.pin, data[part.start-offset:part.end-offset], int64(part.start))
+			return handle.WritePinned(handler.ctx, lease.pin, data[part.Start-offset:part.End-offset], int64(part.Start))
 		}); err != nil {
 			return err
 		}
@@ -300,14 +301,14 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 }
 
 // checkSkippedBytes fails with errUnorderedStore if a write-back of data at offset differs from the file outside parts.
-func (handler *handler) checkSkippedBytes(handle *client.Handle, offset uint64, data []byte, parts []byteRange) error {
+func (handler *handler) checkSkippedBytes(handle *client.Handle, offset uint64, data []byte, parts []content.Range) error {
 	expected := make([]byte, len(data))
 	size, err := handle.ReadAt(handler.ctx, expected, int64(offset))
 	if err != nil {
 		return err
 	}
 	for _, part := range parts {
-		copy(expected[part.start-offset:part.end-offset], data[part.start-offset:])
+		copy(expected[part.Start-offset:part.End-offset], data[part.Start-offset:])
 	}
 	if !slices.Equal(expected[:size], data[:size]) {
 		return errUnorderedStore
@@ -332,26 +333,26 @@ func (cache *pageCache) orderOpen(inode client.Inode, flags int, open func() err
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if mapping.lease != nil {
-		mapping.lease.validity.markSuperseded(wholeFile)
+		mapping.lease.validity.markSuperseded(content.WholeFile)
 	}
 	return nil
 }
 
-func (cache *pageCache) noteDirectWrite(node *node, changed byteRange) (outdated byteRange) {
+func (cache *pageCache) noteDirectWrite(node *node, changed content.Range) (outdated content.Range) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return node.pages.noteDirectWrite(changed)
 }
 
-func (cache *pageCache) noteCachedWrite(node *node, copied, changed byteRange) (outdated byteRange) {
+func (cache *pageCache) noteCachedWrite(node *node, copied, changed content.Range) (outdated content.Range) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return node.pages.noteCachedWrite(copied, changed)
 }
 
-func (cache *pageCache) selectWriteBack(node *node, dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
+func (cache *pageCache) selectWriteBack(node *node, dirty content.Range) (_ *mappingLease, parts []content.Range, checkedSize uint64, _ error) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node.pages.mapping.pins.writeBacks.noteWriteBack(dirty.roundToPages(), time.Now())
+	node.pages.mapping.pins.writeBacks.noteWriteBack(dirty.RoundToPages(), time.Now())
 	return node.pages.selectWriteBack(dirty)
 }
