@@ -38,6 +38,7 @@ There are three proofs, and elapsed time is none of them:
 | **The check, with the lease held until a proof or for 10 s** | Chosen. 54 of 54 starved runs pass. |
 
 Where no lease was held, the first fill of a file that has grown waits up to 1 s for a proof, so that a real store of zeros is not refused.
+The record of an unfinished reply outlives its node: a second reader found that it was at first forgotten after 1 s without an open file.
 A restarted daemon assumes an unfinished reply of size 0 for each open file.
 
 `TestOnlyAProofEndsAnErasure` replays step 3 on a fake kernel and clock. Its first assertion, run against the old wait, fails.

@@ -101,6 +101,20 @@ func TestWriteBackFailsAfterTheLeaseOfAnErasureIsReleased(t *testing.T) {
 	})
 }
 
+func TestErasureOutlivesItsNode(t *testing.T) {
+	runErasureTest(t, func(t *testing.T, fixture *erasureFixture) {
+		fixture.reply.erasure.releaseLease = nil
+		fixture.finishReply(fixture.reply)
+		time.Sleep(time.Hour)
+		require.Zero(t, fixture.removeExpiredRecords(time.Now()))
+		fixture.node = fixture.nodes.useNode(testInode, time.Now())
+		require.ErrorIs(t, fixture.checkWriteBack(erasedPage), errErasedPage)
+		fixture.unlockInode()
+		fixture.sizes.waitForErasure(fixture.node, 12)
+		require.NoError(t, fixture.checkWriteBack(erasedPage))
+	})
+}
+
 type unreachableInodeKernel struct{ *fakeKernel }
 
 func (unreachableInodeKernel) WaitForInodeLock(supervisor.Target) error { return syscall.EBUSY }

@@ -28,6 +28,8 @@ type retiredNode struct {
 	content     contentStamp
 	sizeBound   uint64
 	padding     padding
+	// erasure is nil unless one is unfinished. Its caller can stall for any time.
+	erasure *erasure
 	// The other fields are those of pageState.
 	knownSize    uint64
 	hasKnownSize bool
@@ -45,6 +47,9 @@ func (table *nodeTable) useNode(inode client.Inode, now time.Time) *node {
 		}
 		used.pages.knownSize, used.pages.hasKnownSize = retired.knownSize, retired.hasKnownSize
 		used.size.upperBound, used.size.padding = retired.sizeBound, retired.padding
+		if used.size.erasure = retired.erasure; retired.erasure != nil {
+			retired.erasure.node = used
+		}
 		table.active[inode] = used
 	}
 	used.lastUse, used.isForgotten = now, false
@@ -86,6 +91,10 @@ func (table *nodeTable) retireNode(inode client.Inode, node *node, now time.Time
 		hasPages: pages.hasPages && pages.isReusable(), pageVersion: pages.oldestVersion,
 		sizeBound: node.size.upperBound, padding: node.size.padding,
 		knownSize: pages.knownSize, hasKnownSize: pages.hasKnownSize,
+	}
+	if pending := node.size.erasure; pending != nil {
+		// The copy does not keep the node's memory.
+		retired.erasure = &erasure{target: pending.target, finished: pending.finished, start: pending.start, isAnswered: true}
 	}
 	if node.permissions.updatePending(now); node.permissions.isPending {
 		retired.permissions.mode = unknownMode
