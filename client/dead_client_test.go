@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -28,12 +27,9 @@ func runWithEachFailure(t *testing.T, test func(t *testing.T, cluster *testclust
 	})
 }
 
-// countCreateTrips saves the empty file name, and returns the round trips of its create. Its close must take none.
+// countCreateTrips saves the empty file name, and returns the round trips of its open and close together.
 func (c *testClient) countCreateTrips(name string) int {
-	var file *client.File
-	tripCount := countTrips(westRoundTrip, func() { file = c.open(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC) })
-	require.Zero(c.t, countTrips(westRoundTrip, func() { require.NoError(c.t, file.Close()) }))
-	return tripCount
+	return countTrips(westRoundTrip, func() { require.NoError(c.t, c.open(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC).Close()) })
 }
 
 func TestCreateOfADeadClientKeepsItsNameAndDelaysNoOther(t *testing.T) {

@@ -100,16 +100,16 @@ func TestCreateInAnOwnedDirectoryPrecedesLaterCalls(t *testing.T) {
 				return file.Handle(), parent
 			}
 			first, _ := create(region + "-append")
-			second, _, err := other.Inodes().Open(ctx, other.stat(region+"-append/file").Inode, os.O_WRONLY|os.O_APPEND)
-			require.NoError(t, err)
-			require.NoError(t, second.Append(ctx, []byte("second")))
-			require.NoError(t, second.Flush(ctx))
-			second.Release()
+			// A lookup from another region can miss the name, but a create finds it.
+			second := other.open(region+"-append/file", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+			require.Equal(t, first.Inode(), second.Handle().Inode())
+			writeAll(t, second, []byte("second"))
+			require.NoError(t, second.Close())
 			require.NoError(t, first.Flush(ctx))
 			other.requireContent(region+"-append/file", []byte("firstsecond"))
 
 			first, parent := create(region + "-symlink")
-			_, err = other.Inodes().Symlink(ctx, parent, "file", "target", client.NewInode{})
+			_, err := other.Inodes().Symlink(ctx, parent, "file", "target", client.NewInode{})
 			require.ErrorIs(t, err, syscall.EEXIST)
 			require.NoError(t, first.Flush(ctx))
 		}

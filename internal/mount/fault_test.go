@@ -159,7 +159,7 @@ func TestPausedDaemonServesNothingPastItsLease(t *testing.T) {
 func TestCutOffMountFailsAndRecovers(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		file := newCachedFile(t, cluster, "file")
-		dirty := openFile(t, cluster.west+"/dirty", os.O_CREATE|os.O_WRONLY)
+		dirty := openFile(t, cluster.west+"/dirty", os.O_WRONLY|visibleCreateFlags)
 		cluster.Fault(devcluster.Partition, "west")
 		_, err := dirty.WriteString("never")
 		require.NoError(t, err)

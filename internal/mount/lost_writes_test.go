@@ -40,7 +40,7 @@ func TestUnsyncedLossSurvivesItsDescriptorAndAnotherRestart(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		writeFile(t, cluster.west+"/target", nil)
 		saved := openFile(t, cluster.west+"/saved", os.O_WRONLY|os.O_CREATE)
-		lost := openFile(t, cluster.west+"/lost", os.O_WRONLY|os.O_CREATE)
+		lost := openFile(t, cluster.west+"/lost", os.O_WRONLY|visibleCreateFlags)
 		_, err := saved.WriteString("saved")
 		require.NoError(t, errors.Join(err, saved.Sync()))
 		_, err = lost.WriteString("lost")
@@ -83,7 +83,7 @@ func TestSavedBytesOfAFileWithLostWritesCanBeRead(t *testing.T) {
 		savedAfter := map[string]string{"/later-local": cluster.west, "/later-remote": cluster.east}
 		var files []*os.File
 		for _, name := range []string{"/earlier-local", "/earlier-remote", "/later-local", "/later-remote"} {
-			files = append(files, openFile(t, cluster.west+name, os.O_WRONLY|os.O_CREATE|os.O_APPEND))
+			files = append(files, openFile(t, cluster.west+name, os.O_WRONLY|os.O_APPEND|visibleCreateFlags))
 		}
 		for name, mountPoint := range savedBefore {
 			saveRecord(t, mountPoint+name)
@@ -105,7 +105,7 @@ func TestSavedBytesOfAFileWithLostWritesCanBeRead(t *testing.T) {
 
 func TestNextDaemonMarksNoFileThatAnotherMountHasRewritten(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
-		file := openFile(t, cluster.west+"/temporary", os.O_WRONLY|os.O_CREATE)
+		file := openFile(t, cluster.west+"/temporary", os.O_WRONLY|visibleCreateFlags)
 		_, err := file.WriteString("lost")
 		require.NoError(t, err)
 		cluster.Fault(devcluster.Partition, "west-0")
