@@ -165,7 +165,7 @@ func TestRefusedCreateIsALossThatChangesNoOtherFile(t *testing.T) {
 		require.NoError(t, east.Rename(ctx, "directory/unrelated", "directory/renamed"))
 		cluster.Heal("europe")
 
-		require.Error(t, files["taken"].SetLock(ctx, client.Lock{Mode: client.LockModeExclusive}, false))
+		require.Equal(t, syscall.EIO, client.GetErrno(files["taken"].SetLock(ctx, client.Lock{Mode: client.LockModeExclusive}, false)))
 		require.NoError(t, files["unused"].Flush(ctx))
 		for _, name := range []string{"taken", "removed", "unwritten"} {
 			require.Equal(t, syscall.EIO, client.GetErrno(files[name].Flush(ctx)), name)

@@ -56,7 +56,7 @@ func (run *scenario) injectFaults() {
 	const faultFreePeriod = 32
 	kinds := slices.Clone(faultKinds)
 	run.random.Shuffle(len(kinds), func(left, right int) { kinds[left], kinds[right] = kinds[right], kinds[left] })
-	kinds = kinds[:1+run.random.IntN(len(kinds)/2)]
+	kinds = append(kinds[:1+run.random.IntN(len(kinds)/2)], run.workloadFaults...)
 	if run.random.IntN(faultFreePeriod) == 0 {
 		time.Sleep(faultDuration)
 		return

@@ -60,6 +60,10 @@ type scenario struct {
 	isCutSkewed bool
 	// onLockedAppend, if set, is called when a client has buffered an append under a lock.
 	onLockedAppend func(holder *host)
+	// onUpload, if set, is called when a client is about to create the file of an upload.
+	onUpload func(uploader *host)
+	// workloadFaults are injected beside the kinds that the seed picks.
+	workloadFaults []faultKind
 	// mayFail is set by the first fault. Until then, no call may return EIO.
 	mayFail bool
 }

@@ -61,6 +61,7 @@ type actor struct {
 var workloadConstructors = []func(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error){
 	newNameWorkload, newNameWorkload, newAttributeWorkload, newOverwriteWorkload, newAppendWorkload, newCreateWorkload, newLockWorkload, newLockWorkload,
 	newPublishWorkload, newFollowWorkload, newLinkWorkload, newRegionalLockWorkload, newSaveWorkload, newSaveWorkload, newSpoolWorkload,
+	newUploadWorkload, newUploadWorkload,
 }
 
 func (run *scenario) createWorkloads() error {

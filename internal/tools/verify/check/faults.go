@@ -98,7 +98,8 @@ func checkAvailability(finding *Finding, run *history.History) {
 			if o.Outcome == history.Failed && !isRefusedByFullVolume(run.Faults, o) && !mayReportEarlierLoss(run, o) && !mayRefuseAfterLoss(run, o) {
 				finding.addViolation([]*operation{o}, "a call failed although no fault impaired its mount")
 			}
-		} else if o.Outcome == history.Failed && mustSucceedInSession(livePeriods, o, start) && !mayFollowExpiredLease(run, o) && !mayRefuseAfterLoss(run, o) {
+		} else if o.Outcome == history.Failed && mustSucceedInSession(livePeriods, o, start) && !mayFollowExpiredLease(run, o) &&
+			!mayHaveLostName(run, o) && !mayRefuseAfterLoss(run, o) {
 			finding.addViolation([]*operation{o}, "a call that buffers no change failed although its mount kept its session")
 		}
 		waiting := *o

@@ -50,6 +50,16 @@ func mayFollowExpiredLease(run *history.History, o *operation) bool {
 	})
 }
 
+// mayHaveLostName reports whether o is a plain create that failed with EIO after its open, while another mount was creating its name.
+// The create was then a buffered change under an expired lease.
+func mayHaveLostName(run *history.History, o *operation) bool {
+	isBuffered := strings.HasPrefix(o.Method, history.MethodPlainPrefix) && !strings.HasPrefix(o.Error, "open ")
+	return isBuffered && strings.HasSuffix(o.Error, syscall.EIO.Error()) && slices.ContainsFunc(run.Operations, func(other *operation) bool {
+		isConcurrent := other.Start < o.End && (other.Outcome != history.Completed || o.Start < other.End)
+		return other.Kind == history.Create && other.Result.Errno == "" && other.Mount != o.Mount && isSameFile(other, o) && isConcurrent
+	})
+}
+
 // mayBufferChange reports whether o changes the file of its Key through a descriptor. The Publish workload changes a temporary file instead.
 func mayBufferChange(o *operation) bool {
 	return o.StoresData && o.Workload != history.Publish || o.Kind == history.Write && o.Workload == history.Ordering

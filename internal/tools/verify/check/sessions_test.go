@@ -81,3 +81,29 @@ func TestFailedWriteExcusesOnlyARecentEIOOnItsMount(t *testing.T) {
 		require.False(t, mayFollowExpiredLease(run, &unexcused), &unexcused)
 	}
 }
+
+func TestOnlyAConcurrentCreateOfAnotherMountExcusesALostCreate(t *testing.T) {
+	isExcused := func(change func(lost, winner *operation)) bool {
+		lost := &operation{
+			Mount: "europe-0", Key: "file", Kind: history.Create, Method: history.MethodPlainPrefix + "close",
+			Outcome: history.Failed, Error: "close file: input/output error", Start: 10, End: 20,
+		}
+		winner := &operation{Mount: "east-0", Key: "file", Kind: history.Create, Outcome: history.Completed, Start: 12, End: 14}
+		change(lost, winner)
+		return mayHaveLostName(&history.History{Operations: []*operation{lost, winner}}, lost)
+	}
+	require.True(t, isExcused(func(_, _ *operation) {}))
+	for name, change := range map[string]func(lost, winner *operation){
+		"failed open":      func(lost, _ *operation) { lost.Error = "open file: input/output error" },
+		"another errno":    func(lost, _ *operation) { lost.Error = "close file: stale file handle" },
+		"exclusive create": func(lost, _ *operation) { lost.Method = "open" },
+		"same mount":       func(lost, winner *operation) { winner.Mount = lost.Mount },
+		"another name":     func(_, winner *operation) { winner.Key = "other" },
+		"lookup":           func(_, winner *operation) { winner.Kind = history.Stat },
+		"refused create":   func(_, winner *operation) { winner.Result.Errno = "EEXIST" },
+		"earlier create":   func(_, winner *operation) { winner.Start, winner.End = 1, 2 },
+		"later create":     func(_, winner *operation) { winner.Start, winner.End = 21, 22 },
+	} {
+		require.False(t, isExcused(change), name)
+	}
+}

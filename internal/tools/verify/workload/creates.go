@@ -38,7 +38,7 @@ func (c *client) createPlainName(key string) {
 	lastCall := chooseOne(c, methodClose, methodFsync, "flock")
 	operation := history.Operation{Kind: history.Create, Key: key, Type: history.Regular, Method: history.MethodPlainPrefix + lastCall}
 	c.call(operation, func(*history.Result) (err error) {
-		if file, err = os.OpenFile(c.getPath(key), chooseOne(c, os.O_WRONLY, os.O_RDWR)|os.O_CREATE, 0o644); err != nil {
+		if file, err = os.OpenFile(c.getPath(key), chooseOne(c, os.O_WRONLY, os.O_WRONLY, os.O_RDWR, os.O_RDWR|os.O_TRUNC)|os.O_CREATE, 0o644); err != nil {
 			return err
 		}
 		switch lastCall {

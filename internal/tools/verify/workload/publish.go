@@ -11,7 +11,7 @@ import (
 
 // The publish workload is the replace workload of a program that ignores the result of close, as shells and PHP do.
 var publishDefinition = definition{
-	directories: []string{"staging", remoteDirectory},
+	directories: []string{"staging", "uploads", remoteDirectory},
 	files:       mapToSize(publishKeys, blockSize),
 	newSteps:    listSteps(publishFile, publishFile, publishFile, readPublishedFile),
 	audit:       func(c *client) { c.auditEach(publishKeys, auditFile) },
@@ -24,6 +24,8 @@ const (
 	methodCloseRename = "close, rename"
 	methodCloseLink   = "close, link, rename"
 	methodRenameClose = "rename, close"
+	// The file has two parts, and the open of the second would create it again.
+	methodCloseAppend = "close, append, rename"
 )
 
 func readPublishedFile(c *client) {
@@ -35,15 +37,25 @@ func publishFile(c *client) {
 	c.sleepUpTo(registerWriteDelay)
 	operation := history.Operation{
 		Kind: history.Write, Key: chooseOne(c, publishKeys...), Value: c.generateValue(), Size: c.generateSize(), StoresData: true,
-		Method: chooseOne(c, methodCloseRename, methodCloseRename, methodCloseLink, methodRenameClose),
+		Method: chooseOne(c, methodCloseRename, methodCloseRename, methodCloseAppend, methodCloseLink, methodRenameClose),
 	}
-	temporary := c.getPath(chooseOne(c, "staging", remoteDirectory, path.Dir(operation.Key)), operation.Value.String())
+	// Only the worker's region adds names to ownDirectory, so its replica can accept a create there.
+	ownDirectory := path.Join("uploads", c.Name)
+	temporary := c.getPath(chooseOne(c, "staging", remoteDirectory, path.Dir(operation.Key), ownDirectory, ownDirectory), operation.Value.String())
+	content := generateContent(operation.Value, operation.Size)
+	firstSize := len(content)
+	if operation.Method == methodCloseAppend {
+		firstSize /= 2
+	}
 	c.call(operation, func(result *history.Result) error {
-		file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|chooseOne(c, os.O_EXCL, os.O_TRUNC), 0o644)
+		if err := os.MkdirAll(path.Dir(temporary), 0o755); err != nil {
+			return err
+		}
+		file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|chooseOne(c, os.O_EXCL, os.O_TRUNC, os.O_TRUNC), 0o644)
 		if err != nil {
 			return err
 		}
-		if err := writeContent(file, generateContent(operation.Value, operation.Size)); err != nil {
+		if err := writeContent(file, content[:firstSize]); err != nil {
 			return errors.Join(err, file.Close())
 		}
 		c.sleepUpTo(maxUnsavedTime)
@@ -55,6 +67,12 @@ func publishFile(c *client) {
 			c.waitForMount()
 		}
 		result.StepEnds = []history.Time{c.Clock.Now()}
+		if operation.Method == methodCloseAppend {
+			if err := saveFile(temporary, os.O_CREATE|os.O_APPEND, content[firstSize:]); err != nil {
+				return explainByClose(err, closeErr)
+			}
+			result.StepEnds = append(result.StepEnds, c.Clock.Now())
+		}
 		source := temporary
 		if operation.Method == methodCloseLink {
 			source += ".link"
