@@ -126,6 +126,9 @@ func (listing *Listing) loadNextPage(ctx context.Context, withAttributes bool) e
 		if err := listing.inodes.writes.WaitForCreates(ctx, volume.ListingKey(listing.directory)); err != nil {
 			return err
 		}
+		if err := listing.inodes.writes.LostCreates().CheckListing(listing.directory); err != nil {
+			return err
+		}
 	}
 	if len(scan.remainder) > 0 {
 		scan.remainder = scan.setFirstPageOf(scan.remainder)

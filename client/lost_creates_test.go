@@ -133,6 +133,18 @@ func TestLostCreateIsReportedToReadersSyncsAndDirectoryMoves(t *testing.T) {
 		require.NoError(t, europe.Rename(ctx, "unrelated", "unrelated.moved"))
 		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(ctx, "directory", "moved")))
 		require.NoError(t, europe.Rename(ctx, "directory", "moved"))
+		require.Contains(t, europe.listNames("moved/child"), "empty")
+	})
+}
+
+func TestCopyAfterARefusedMoveDoesNotOmitALostCreateSilently(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		loseCreates(cluster, europe, directory, func() {}, "absent")
+		require.Equal(t, []string{"earlier"}, europe.listNames("directory"))
+		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(t.Context(), "directory", "moved")))
+		_, err := europe.ReadDir(t.Context(), "directory")
+		require.Equal(t, syscall.EIO, client.GetErrno(err))
+		require.NoError(t, europe.RemoveAll(t.Context(), "directory"))
 	})
 }
 

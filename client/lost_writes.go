@@ -106,7 +106,7 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 	} else if err != nil {
 		return err
 	}
-	return inodes.writes.ReportLossesToDirectory(ctx, func(file volume.InodeID) (bool, error) {
+	return inodes.writes.ReportLossesToDirectory(ctx, volume.InodeID(moved.Inode), func(file volume.InodeID) (bool, error) {
 		first := Inode(file)
 		if lost := inodes.writes.LostCreates().FindByInode(file); lost != nil {
 			if first = Inode(lost.Name.Inode); first == moved.Inode {

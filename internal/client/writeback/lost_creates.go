@@ -1,6 +1,8 @@
 package writeback
 
 import (
+	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -20,18 +22,21 @@ type LostCreate struct {
 	holder volume.InodeID
 }
 
-// LostCreates indexes the lost creates of a client. Its mutex is a leaf. Without a lost create no method takes it.
+// LostCreates indexes the lost creates of a client. Its mutex is a leaf. Without a lost create no query takes it.
 type LostCreates struct {
 	count atomic.Int64
 
 	mu                sync.Mutex
 	byName            map[volume.Key]*LostCreate
 	byInode, byHolder map[volume.InodeID]*LostCreate
+	// refusedListings has the directories whose next listing fails, each with the directory at or above it whose move has failed.
+	refusedListings map[volume.InodeID]volume.InodeID
 }
 
 func newLostCreates() *LostCreates {
 	return &LostCreates{
 		byName: map[volume.Key]*LostCreate{}, byInode: map[volume.InodeID]*LostCreate{}, byHolder: map[volume.InodeID]*LostCreate{},
+		refusedListings: map[volume.InodeID]volume.InodeID{},
 	}
 }
 
@@ -59,6 +64,7 @@ func (creates *LostCreates) remove(lost *LostCreate) {
 		creates.setHolderLocked(lost, 0)
 		delete(creates.byName, lost.Name)
 		delete(creates.byInode, lost.Inode)
+		delete(creates.refusedListings, lost.Name.Inode)
 		creates.count.Store(int64(len(creates.byName)))
 	}
 }
@@ -106,6 +112,37 @@ func (creates *LostCreates) NoteHolder(name volume.Key, inode volume.InodeID) {
 	if lost := creates.byName[name]; lost != nil {
 		creates.setHolderLocked(lost, inode)
 	}
+}
+
+// refuseListing follows a move of the directory moved that has failed for the loss of inode. Its caller may copy the tree instead,
+// and a lost create has no file whose read could fail.
+func (creates *LostCreates) refuseListing(inode, moved volume.InodeID) {
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	if lost := creates.byInode[inode]; lost != nil {
+		creates.refusedListings[lost.Name.Inode] = moved
+	}
+}
+
+// allowListings undoes refuseListing for a caller that repeats the move.
+func (creates *LostCreates) allowListings(moved volume.InodeID) {
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	maps.DeleteFunc(creates.refusedListings, func(_, refused volume.InodeID) bool { return refused == moved })
+}
+
+// CheckListing fails once after a lost create in directory has failed a move.
+func (creates *LostCreates) CheckListing(directory volume.InodeID) error {
+	if creates.count.Load() == 0 {
+		return nil
+	}
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	if creates.refusedListings[directory] == 0 {
+		return nil
+	}
+	delete(creates.refusedListings, directory)
+	return fmt.Errorf("a create in directory %d was lost, and has failed its move", directory)
 }
 
 // EndLostCreate records that the client has replaced or removed the content under the name of lost, which may be nil.
