@@ -42,13 +42,18 @@ type Snapshot struct {
 	// Number is unique, and higher for a later snapshot.
 	Number uint64
 	Time   time.Time
+	// InodeCount and ByteCount are the totals of the volume. Holes do not count.
+	InodeCount, ByteCount uint64
 
 	id     *metapb.SnapshotID
 	inodes *InodeClient
 }
 
 func (client *Client) newSnapshot(record *controlpb.SnapshotRecord) *Snapshot {
-	return &Snapshot{Name: record.Name, Number: record.Id.GetNumber(), Time: record.GetTime(), id: record.Id, inodes: client.inodes}
+	return &Snapshot{
+		Name: record.Name, Number: record.Id.GetNumber(), Time: record.GetTime(), InodeCount: record.InodeCount, ByteCount: record.ByteCount,
+		id: record.Id, inodes: client.inodes,
+	}
 }
 
 // ListSnapshots returns the snapshots that can be read, oldest first.

@@ -63,18 +63,26 @@ func (file *SnapshotFile) ReadAt(ctx context.Context, buffer []byte, offset int6
 			return count, err
 		}
 		part := buffer[count:][:min(uint64(len(buffer)-count), page.end-start)]
-		described := &Description{Attributes: file.attributes, extents: page.extents, hasAllExtents: true}
-		partCount, err := file.snapshot.inodes.ReadDescribed(ctx, described, part, int64(start))
+		partCount, err := file.readExtents(ctx, page.extents, part, start)
 		if err != nil {
-			// The deletion of a snapshot frees its chunks.
-			if _, cause := file.snapshot.Describe(ctx, file.attributes.Inode); errors.Is(cause, ErrSnapshotDeleted) {
-				return count, cause
-			}
 			return count, err
 		}
 		count += partCount
 	}
 	return count, nil
+}
+
+// readExtents is ReadAt for a range that no other extents overlap.
+func (file *SnapshotFile) readExtents(ctx context.Context, extents []*metapb.Extent, buffer []byte, offset uint64) (int, error) {
+	described := &Description{Attributes: file.attributes, extents: extents, hasAllExtents: true}
+	count, err := file.snapshot.inodes.ReadDescribed(ctx, described, buffer, int64(offset))
+	if err != nil {
+		// The deletion of a snapshot frees its chunks.
+		if _, cause := file.snapshot.Describe(ctx, file.attributes.Inode); errors.Is(cause, ErrSnapshotDeleted) {
+			return 0, cause
+		}
+	}
+	return count, err
 }
 
 // SeekSparse is lseek with SEEK_DATA if isData, and otherwise with SEEK_HOLE.

@@ -31,24 +31,33 @@ The exit status is 1 if any path failed.`,
 	}
 	shared := newTransferCommand(global, command, restore)
 	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(command *cobra.Command, arguments []string) error {
-		switch {
-		case snapshotName == "":
+		if snapshotName == "" {
 			return errors.New("--snapshot is required: 'kivo snapshot list' has the names")
-		case arguments[0] == "" || arguments[0] == transfer.VolumePrefix:
-			return errors.New("PATH is empty: write / for the whole volume")
-		case command.Flags().Changed("to") && (destination == "" || destination == transfer.VolumePrefix):
-			return errors.New("--to is empty: write / for the root of the volume")
-		case shared.KeepsExisting && shared.DeletesExtras:
-			return errors.New("--keep-existing and --delete exclude each other")
 		}
-		return nil
+		return shared.checkRestoreArguments(command, arguments[0], destination)
 	})
 	shared.ComparesContent = true // Equal sizes and times do not prove that a file is undamaged.
-	flags := command.Flags()
-	flags.StringVar(&snapshotName, "snapshot", "", "`name` of the snapshot")
-	flags.StringVar(&destination, "to", "", "`path` that the copy gets; its parent must exist (default PATH)")
-	flags.BoolVar(&shared.KeepsExisting, "keep-existing", false, "restore only what is missing")
-	flags.BoolVar(&shared.DeletesExtras, "delete", false, "remove what the snapshot lacks")
-	shared.addDryRunFlag(command, "n")
+	command.Flags().StringVar(&snapshotName, "snapshot", "", "`name` of the snapshot")
+	shared.addRestoreFlags(command, &destination, "snapshot")
 	return command
+}
+
+func (shared *transferCommand) addRestoreFlags(command *cobra.Command, destination *string, sourceKind string) {
+	flags := command.Flags()
+	flags.StringVar(destination, "to", "", "`path` that the copy gets; its parent must exist (default PATH)")
+	flags.BoolVar(&shared.KeepsExisting, "keep-existing", false, "restore only what is missing")
+	flags.BoolVar(&shared.DeletesExtras, "delete", false, "remove what the "+sourceKind+" lacks")
+	shared.addDryRunFlag(command, "n")
+}
+
+func (shared *transferCommand) checkRestoreArguments(command *cobra.Command, source, destination string) error {
+	switch {
+	case source == "" || source == transfer.VolumePrefix:
+		return errors.New("PATH is empty: write / for the whole volume")
+	case command.Flags().Changed("to") && (destination == "" || destination == transfer.VolumePrefix):
+		return errors.New("--to is empty: write / for the root of the volume")
+	case shared.KeepsExisting && shared.DeletesExtras:
+		return errors.New("--keep-existing and --delete exclude each other")
+	}
+	return nil
 }

@@ -43,7 +43,7 @@ func (t *transfer) filterXattrs(xattrs map[string][]byte) map[string][]byte {
 	xattrs, keepsLabels := maps.Clone(xattrs), t.command == commandImport || t.command == commandRestore
 	maps.DeleteFunc(xattrs, func(name string, _ []byte) bool {
 		return t.User != nil && !strings.HasPrefix(name, "user.") || !keepsLabels && name == "security.selinux" ||
-			strings.HasPrefix(name, "trusted.kivo.csi.")
+			!t.keepsCSIMarkers && strings.HasPrefix(name, "trusted.kivo.csi.")
 	})
 	return xattrs
 }

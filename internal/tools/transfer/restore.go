@@ -25,34 +25,42 @@ func Restore(ctx context.Context, snapshotName, source, destination string, opti
 		if err != nil {
 			return err
 		}
-		restored, sourcePath, err := t.resolveSnapshotPath(ctx, snapshot, strings.TrimPrefix(source, VolumePrefix))
-		if err != nil {
-			return err
+		resolve := func(sourcePath string) (operand, string, error) {
+			return t.resolveSnapshotPath(ctx, snapshot, sourcePath)
 		}
-		if destination != "" {
-			return t.copySources(ctx, []operand{restored},
-				VolumePrefix+"/"+strings.TrimLeft(strings.TrimPrefix(destination, VolumePrefix), "/"))
-		}
-		parentPath := path.Dir(sourcePath)
-		if err := t.rejectSymlinkParents(ctx, parentPath); err != nil {
-			return err
-		}
-		if t.IsDryRun {
-			if _, err := t.openPath(ctx, VolumePrefix+parentPath, true); errors.Is(err, syscall.ENOENT) {
-				planned := &target{directory: plannedDirectory{path: displayPath(VolumePrefix + parentPath)}}
-				t.copyItems(ctx, planned, []item{{source: restored.entry, parent: planned, name: path.Base(sourcePath), isOperand: true}})
-				planned.waitForAll()
-				return nil
-			}
-		}
-		if err := t.restoreParents(ctx, snapshot, parentPath); err != nil {
-			return err
-		}
-		return t.copySources(ctx, []operand{restored}, VolumePrefix+sourcePath)
+		return t.restorePath(ctx, resolve, source, destination)
 	})
 }
 
-// resolveSnapshotPath returns the operand at sourcePath, and that path without symbolic links.
+// sourceResolver returns the operand at a path of a snapshot or a backup, and that path without symbolic links.
+type sourceResolver func(sourcePath string) (operand, string, error)
+
+func (t *transfer) restorePath(ctx context.Context, resolve sourceResolver, source, destination string) error {
+	restored, sourcePath, err := resolve(strings.TrimPrefix(source, VolumePrefix))
+	if err != nil {
+		return err
+	}
+	if destination != "" {
+		return t.copySources(ctx, []operand{restored}, VolumePrefix+"/"+strings.TrimLeft(strings.TrimPrefix(destination, VolumePrefix), "/"))
+	}
+	parentPath := path.Dir(sourcePath)
+	if err := t.rejectSymlinkParents(ctx, parentPath); err != nil {
+		return err
+	}
+	if t.IsDryRun {
+		if _, err := t.openPath(ctx, VolumePrefix+parentPath, true); errors.Is(err, syscall.ENOENT) {
+			planned := &target{directory: plannedDirectory{path: displayPath(VolumePrefix + parentPath)}}
+			t.copyItems(ctx, planned, []item{{source: restored.entry, parent: planned, name: path.Base(sourcePath), isOperand: true}})
+			planned.waitForAll()
+			return nil
+		}
+	}
+	if err := t.restoreParents(ctx, resolve, parentPath); err != nil {
+		return err
+	}
+	return t.copySources(ctx, []operand{restored}, VolumePrefix+sourcePath)
+}
+
 func (t *transfer) resolveSnapshotPath(ctx context.Context, snapshot *client.Snapshot, sourcePath string) (operand, string, error) {
 	inode, resolvedPath, err := snapshot.Resolve(ctx, sourcePath)
 	parent := inode
@@ -94,15 +102,15 @@ func (t *transfer) rejectSymlinkParents(ctx context.Context, directoryPath strin
 	return nil
 }
 
-// restoreParents creates the directory at directoryPath and its ancestors with their attributes in snapshot, as far as they are missing.
-func (t *transfer) restoreParents(ctx context.Context, snapshot *client.Snapshot, directoryPath string) error {
+// restoreParents creates the directory at directoryPath and its ancestors with their attributes in the source, as far as they are missing.
+func (t *transfer) restoreParents(ctx context.Context, resolve sourceResolver, directoryPath string) error {
 	if _, err := t.openPath(ctx, VolumePrefix+directoryPath, true); !errors.Is(err, syscall.ENOENT) || directoryPath == "/" {
 		return err
 	}
-	if err := t.restoreParents(ctx, snapshot, path.Dir(directoryPath)); err != nil {
+	if err := t.restoreParents(ctx, resolve, path.Dir(directoryPath)); err != nil {
 		return err
 	}
-	source, _, err := t.resolveSnapshotPath(ctx, snapshot, directoryPath)
+	source, _, err := resolve(directoryPath)
 	if err != nil {
 		return err
 	}

@@ -3,10 +3,8 @@ package transfer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/kivane/kivo/client"
 )
@@ -76,7 +74,7 @@ func (d *snapshotDirectory) openDirectory(_ context.Context, child client.Direct
 }
 
 func (d *snapshotDirectory) openFile(_ context.Context, file *entry) (fileReader, error) {
-	return &snapshotReader{parent: d, source: file, file: d.snapshot.OpenFile(file.Description)}, nil
+	return &immutableReader{source: file, file: d.snapshot.OpenFile(file.Description), wrapError: d.wrapError, closeFile: func() {}}, nil
 }
 
 func (d *snapshotDirectory) readLink(ctx context.Context, symlink *entry) (string, error) {
@@ -86,37 +84,3 @@ func (d *snapshotDirectory) readLink(ctx context.Context, symlink *entry) (strin
 	}
 	return inode.SymlinkTarget, nil
 }
-
-// snapshotReader implements fileReader.
-type snapshotReader struct {
-	parent *snapshotDirectory
-	source *entry
-	file   *client.SnapshotFile
-}
-
-func (reader *snapshotReader) readRange(ctx context.Context, buffer []byte, offset int64) error {
-	count, err := reader.readAvailable(ctx, buffer, offset)
-	if err == nil && count < len(buffer) {
-		return fmt.Errorf("the file ends at offset %d, inside a read of %d bytes at offset %d", offset+int64(count), len(buffer), offset)
-	}
-	return err
-}
-
-func (reader *snapshotReader) readAvailable(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	count, err := reader.file.ReadAt(ctx, buffer, offset)
-	return count, reader.parent.wrapError("read", reader.source.name, err)
-}
-
-func (reader *snapshotReader) seekSparse(ctx context.Context, offset int64, isData bool) (int64, error) {
-	position, err := reader.file.SeekSparse(ctx, offset, isData)
-	if errors.Is(err, syscall.ENXIO) {
-		return 0, err
-	}
-	return position, reader.parent.wrapError("read", reader.source.name, err)
-}
-
-func (reader *snapshotReader) getAttributes(context.Context) (client.Attributes, error) {
-	return reader.source.Attributes, nil
-}
-
-func (reader *snapshotReader) close() {}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/tools/backup/repository"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -104,7 +105,7 @@ const (
 	// commandImport is commandSync that verifies, and leaves unstable paths to the next pass.
 	commandImport
 	commandRemove
-	// commandRestore is commandSync from a snapshot.
+	// commandRestore is commandSync from a snapshot or a backup.
 	commandRestore
 )
 
@@ -128,6 +129,8 @@ type transfer struct {
 	callbackMu       sync.Mutex
 	// uncopiedCount is guarded by callbackMu. It counts the failures that end a run early.
 	uncopiedCount int
+	// keepsCSIMarkers is set if the copies take over the role of the directories that the CSI driver provisioned.
+	keepsCSIMarkers bool
 }
 
 // volumeLoad limits requests. Both semaphores count names.
@@ -217,8 +220,8 @@ func (t *transfer) reportFailure(ctx context.Context, path string, err error) {
 		t.OnFailure(path, err)
 	}
 	t.progress.Failed.Add(1)
-	// Such a path is copied, and fails in every run. Counting it would stop each run at the same point.
-	if !errors.Is(err, errNoACLs) {
+	// Such a path fails in every run. Counting it would stop each run at the same point.
+	if !errors.Is(err, errNoACLs) && !errors.Is(err, repository.ErrDamaged) {
 		t.uncopiedCount++
 	}
 	if t.uncopiedCount >= maxFailureCount {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/tools/backup"
 )
 
 // selfName is the name under which a directory describes and opens itself.
@@ -38,6 +39,8 @@ type entry struct {
 	aclName string
 	// isTemporary is set for a regular file of a volume that this run has created under a temporary name.
 	isTemporary bool
+	// backupInode is set for an inode of a backup.
+	backupInode *backup.Inode
 }
 
 func (e *entry) getPath() string    { return e.parent.getPath(e.name) }

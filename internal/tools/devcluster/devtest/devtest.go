@@ -125,7 +125,7 @@ func (cluster *Cluster) Up(flags ...string) {
 	output, err := command.StdoutPipe()
 	require.NoError(cluster.t, err)
 	// The cluster stops if the test binary times out or is killed.
-	exited, err := startChild(command)
+	exited, err := StartChild(command)
 	require.NoError(cluster.t, err)
 	layout := &devcluster.Layout{}
 	if json.NewDecoder(output).Decode(layout) != nil {

@@ -6,11 +6,11 @@ import (
 	"syscall"
 )
 
-// startChild starts command, which receives SIGTERM if this process exits first. The channel delivers the result of Wait.
+// StartChild starts command, which receives SIGTERM if this process exits first. The channel delivers the result of Wait.
 //
 // Linux sends the parent-death signal when the forking thread exits, and Go terminates the thread of
 // any goroutine that returns while it is locked. So the forking thread stays reserved until command exits.
-func startChild(command *exec.Cmd) (<-chan error, error) {
+func StartChild(command *exec.Cmd) (<-chan error, error) {
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	started, exited := make(chan error), make(chan error, 1)
 	go func() {

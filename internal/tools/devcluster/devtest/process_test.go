@@ -22,7 +22,7 @@ func TestChildOutlivesTheThreadOfItsCaller(t *testing.T) {
 	threadIDs := make(chan int)
 	go func() {
 		runtime.LockOSThread()
-		exited, err = startChild(command)
+		exited, err = StartChild(command)
 		threadIDs <- unix.Gettid()
 	}()
 	threadID := <-threadIDs

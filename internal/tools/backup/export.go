@@ -1,0 +1,330 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/posix"
+	"github.com/kivane/kivo/internal/tools/backup/workers"
+)
+
+const (
+	// pageSize is the number of inodes that one task describes.
+	pageSize = posix.MaxDescribedNameCount
+	// maxEmbeddedSize is the largest file that is embedded in its entry, in bytes.
+	maxEmbeddedSize = 1 << 20
+	// workerCount bounds the directories, pages of entries and large files in progress.
+	workerCount = 96
+)
+
+// exporter turns the tree base into that of a snapshot. It visits inodes in rounds, each in the order of the tree's
+// keys, so that a batch of rows changes few pages. A round has the inodes with rows of their own that the previous one found.
+type exporter struct {
+	snapshot *client.Snapshot
+	base     tree
+	writer   *treeWriter
+	progress *Progress
+	workers  workers.Pool
+	// memory counts the bytes of file data that are being read or encoded.
+	memory *semaphore.Weighted
+	// If isIncremental, base is the tree of an earlier snapshot, and changed has the sorted inodes that may differ from it.
+	// Otherwise base is any tree, and every row is compared.
+	isIncremental bool
+	changed       []client.Inode
+
+	mu sync.Mutex
+	// nextRound has the inodes that this round has found, and nextLinked those of them that another entry may lead to again.
+	nextRound, nextLinked []client.Inode
+}
+
+func sortInodes(inodes []client.Inode) []client.Inode {
+	slices.Sort(inodes)
+	return slices.Compact(inodes)
+}
+
+func hasInode(sorted []client.Inode, inode client.Inode) bool {
+	_, isFound := slices.BinarySearch(sorted, inode)
+	return isFound
+}
+
+// runPages calls visit for each page of inodes, in parallel.
+func (e *exporter) runPages(inodes []client.Inode, visit func(page []client.Inode) error) error {
+	tasks := e.workers.NewGroup()
+	for page := range slices.Chunk(inodes, pageSize) {
+		tasks.Run(func() error { return visit(page) })
+	}
+	return tasks.Wait()
+}
+
+// exportAll walks the whole snapshot, and then deletes the rows of the inodes that it has not met.
+func (e *exporter) exportAll(ctx context.Context) error {
+	visited, err := e.runRounds(ctx, []client.Inode{client.RootInode})
+	if err != nil {
+		return err
+	}
+	visited = sortInodes(visited)
+	for row, err := range e.base.rows.Scan(ctx, e.base.root, nil, nil) {
+		if err == nil && (len(row.Key) < keyPrefixSize || !hasInode(visited, getKeyInode(row.Key))) {
+			err = e.writer.addRecords(ctx, keyedRecord{key: row.Key})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// exportChanges requires that e.base is the tree of older.
+func (e *exporter) exportChanges(ctx context.Context, older *client.Snapshot) (err error) {
+	if e.changed, err = older.ListChangedInodes(ctx, e.snapshot); err != nil {
+		return err
+	}
+	e.isIncremental = true
+	// An embedded file is in the directory that was its parent.
+	candidates := slices.Clone(e.changed)
+	err = e.runPages(e.changed, func(page []client.Inode) error {
+		described, err := older.DescribeInodes(ctx, page)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		for _, inode := range described {
+			if inode != nil && !inode.IsDirectory() && inode.Parent != 0 {
+				candidates = append(candidates, inode.Parent)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// An inode without rows of its own is reached through its entry.
+	var firstRound []client.Inode
+	lookups := e.workers.NewGroup()
+	for _, inode := range sortInodes(candidates) {
+		lookups.Run(func() error {
+			row, err := e.base.rows.Get(ctx, e.base.root, makeKey(inode, kindInode))
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			if row != nil {
+				firstRound = append(firstRound, inode)
+			}
+			return err
+		})
+	}
+	if err := lookups.Wait(); err != nil {
+		return err
+	}
+	_, err = e.runRounds(ctx, sortInodes(firstRound))
+	return err
+}
+
+// runRounds exports the sorted inodes of round, and all that they lead to, each once. It returns all of those.
+func (e *exporter) runRounds(ctx context.Context, round []client.Inode) (visited []client.Inode, _ error) {
+	// repeatable has the visited inodes that a later round may find again.
+	repeatable := round
+	for len(round) > 0 {
+		if err := e.runPages(round, func(page []client.Inode) error { return e.exportInodes(ctx, page) }); err != nil {
+			return nil, err
+		}
+		visited = append(visited, round...)
+		round = slices.DeleteFunc(sortInodes(e.nextRound), func(inode client.Inode) bool { return hasInode(repeatable, inode) })
+		if len(e.nextLinked) > 0 {
+			repeatable = sortInodes(slices.Concat(repeatable, e.nextLinked))
+		}
+		e.nextRound, e.nextLinked = nil, nil
+	}
+	return visited, nil
+}
+
+func (e *exporter) enqueueInode(inode client.Inode, mayHaveOtherNames bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.nextRound = append(e.nextRound, inode); mayHaveOtherNames {
+		e.nextLinked = append(e.nextLinked, inode)
+	}
+}
+
+// exportInodes writes the rows under the numbers of inodes.
+func (e *exporter) exportInodes(ctx context.Context, inodes []client.Inode) error {
+	described, err := e.snapshot.DescribeInodes(ctx, inodes)
+	if err != nil {
+		return err
+	}
+	tasks := e.workers.NewGroup()
+	for index, inode := range described {
+		tasks.Run(func() error {
+			if inode == nil || inode.LinkCount == 0 {
+				return e.deleteRows(ctx, inodes[index], kindInode, kindCount)
+			}
+			return e.exportInode(ctx, inode)
+		})
+	}
+	return tasks.Wait()
+}
+
+func (e *exporter) exportInode(ctx context.Context, inode *client.SnapshotInode) error {
+	e.progress.Inodes.Add(1)
+	if err := e.writer.addRecords(ctx, newInodeRecord(makeKey(inode.Inode, kindInode), inode)); err != nil {
+		return err
+	}
+	// After a rollback of the cluster, the number may have been that of another type of inode.
+	exportRows, unusedKind := e.exportExtents, kindEntry
+	if inode.IsDirectory() {
+		exportRows, unusedKind = e.exportEntries, kindExtent
+	}
+	if err := e.deleteRows(ctx, inode.Inode, unusedKind, unusedKind+1); err != nil {
+		return err
+	}
+	return exportRows(ctx, inode)
+}
+
+// deleteRows deletes the rows of inode whose kind is in [startKind, endKind).
+func (e *exporter) deleteRows(ctx context.Context, inode client.Inode, startKind, endKind rowKind) error {
+	for row, err := range e.base.rows.Scan(ctx, e.base.root, makeKey(inode, startKind), makeKey(inode, endKind)) {
+		if err == nil {
+			err = e.writer.addRecords(ctx, keyedRecord{key: row.Key})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordCursor steps through a scan. Its current record is the zero value at the end, and after an error.
+type recordCursor struct {
+	current keyedRecord
+	err     error
+	next    func() (keyedRecord, error, bool)
+	stop    func()
+}
+
+func newRecordCursor(records iter.Seq2[keyedRecord, error]) *recordCursor {
+	cursor := &recordCursor{}
+	cursor.next, cursor.stop = iter.Pull2(records)
+	cursor.advance()
+	return cursor
+}
+
+func (cursor *recordCursor) advance() { cursor.current, cursor.err, _ = cursor.next() }
+
+// changedEntry is an entry of the snapshot, with its record in the base, if that has the same inode.
+type changedEntry struct {
+	client.DirectoryEntry
+	old keyedRecord
+}
+
+// exportEntries merges the listing of directory with its entries in the base.
+func (e *exporter) exportEntries(ctx context.Context, directory *client.SnapshotInode) error {
+	old, tasks := newRecordCursor(e.base.scanKind(ctx, directory.Inode, kindEntry)), e.workers.NewGroup()
+	defer old.stop()
+	var err error
+	for afterName, isEnd := "", false; !isEnd && err == nil && tasks.GetError() == nil; {
+		var entries []client.DirectoryEntry
+		if entries, isEnd, err = e.snapshot.ReadDirectory(ctx, directory.Inode, afterName); err != nil {
+			break
+		}
+		var changed []changedEntry
+		for _, entry := range entries {
+			if afterName, err = entry.Name, e.deleteEntries(ctx, old, entry.Name); err != nil {
+				break
+			}
+			changed = e.compareEntry(changed, entry, old)
+		}
+		for page := range slices.Chunk(changed, pageSize) {
+			tasks.Run(func() error { return e.exportEntryPage(ctx, directory.Inode, page) })
+		}
+	}
+	if err == nil && tasks.GetError() == nil {
+		err = e.deleteEntries(ctx, old, "")
+	}
+	if taskErr := tasks.Wait(); err == nil {
+		return taskErr
+	}
+	return err
+}
+
+// deleteEntries deletes the entries of old that precede endName, or all if that is empty.
+func (e *exporter) deleteEntries(ctx context.Context, old *recordCursor, endName string) error {
+	for ; old.current.Record != nil && (endName == "" || old.current.getName() < endName); old.advance() {
+		if err := e.writer.addRecords(ctx, keyedRecord{key: old.current.key}); err != nil {
+			return err
+		}
+	}
+	return old.err
+}
+
+// compareEntry appends entry to changed if its row may differ from that of old, and advances old past its name.
+func (e *exporter) compareEntry(changed []changedEntry, entry client.DirectoryEntry, old *recordCursor) []changedEntry {
+	record := old.current
+	if record.Record == nil || record.getName() != entry.Name {
+		return append(changed, changedEntry{DirectoryEntry: entry})
+	}
+	switch old.advance(); {
+	case client.Inode(record.Inode) != entry.Inode || record.Type != entry.Type:
+		return append(changed, changedEntry{DirectoryEntry: entry})
+	case e.isIncremental && (record.Attributes == nil || !hasInode(e.changed, entry.Inode)):
+		// The first round has each changed inode with rows of its own.
+		return changed
+	}
+	return append(changed, changedEntry{entry, record})
+}
+
+// isEmbeddable requires that the file is found through its parent, which is how exportChanges finds its entry.
+func isEmbeddable(inode *client.SnapshotInode, directory client.Inode) bool {
+	return !inode.IsDirectory() && inode.LinkCount == 1 && inode.Parent == directory && inode.Size <= maxEmbeddedSize
+}
+
+func (e *exporter) exportEntryPage(ctx context.Context, directory client.Inode, entries []changedEntry) error {
+	inodes := make([]client.Inode, len(entries))
+	for index, entry := range entries {
+		inodes[index] = entry.Inode
+	}
+	described, err := e.snapshot.DescribeInodes(ctx, inodes)
+	if err != nil {
+		return err
+	}
+	records := make([]keyedRecord, len(entries))
+	var copies []pieceCopy
+	for index, entry := range entries {
+		inode, key := described[index], makeEntryKey(directory, entry.Name)
+		switch {
+		case inode == nil || inode.LinkCount == 0:
+			return fmt.Errorf("%q refers to inode %d, which the snapshot lacks: run 'kivo fsck'",
+				findPath(ctx, e.snapshot, directory)+"/"+entry.Name, entry.Inode)
+		case isEmbeddable(inode, directory) && inode.HasAllExtents():
+			e.progress.Inodes.Add(1)
+			records[index] = newInodeRecord(key, inode)
+			if copies, err = e.planEmbeddedPieces(ctx, copies, inode, records[index].Record, entry.old.GetPieces()); err != nil {
+				return err
+			}
+		default:
+			records[index] = newEmptyRecord(key)
+			e.enqueueInode(entry.Inode, !inode.IsDirectory() && inode.LinkCount > 1)
+		}
+		records[index].Inode, records[index].Type = uint64(entry.Inode), entry.Type
+	}
+	if err := e.copyPieces(ctx, copies); err != nil {
+		return err
+	}
+	return e.writer.addRecords(ctx, records...)
+}
+
+// findPath returns a path of inode for an error message, or its number. The path of the root is empty.
+func findPath(ctx context.Context, snapshot *client.Snapshot, inode client.Inode) string {
+	if inode == client.RootInode {
+		return ""
+	}
+	if described, err := snapshot.Describe(ctx, inode); err == nil && described.Parent != 0 {
+		entries, _ := snapshot.ListDirectory(ctx, described.Parent)
+		if index := slices.IndexFunc(entries, func(entry client.DirectoryEntry) bool { return entry.Inode == inode }); index >= 0 {
+			return findPath(ctx, snapshot, described.Parent) + "/" + entries[index].Name
+		}
+	}
+	return fmt.Sprintf("<inode %d>", inode)
+}
