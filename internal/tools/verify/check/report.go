@@ -111,6 +111,20 @@ func (r *Report) decideVerdict() {
 	}
 }
 
+// Summarize returns one line for each check that has not passed, violated ones first, and one for each of InconclusiveReasons.
+func (r *Report) Summarize() string {
+	var violated, inconclusive []string
+	for _, finding := range r.Findings {
+		if len(finding.Violations) > 0 {
+			first := finding.Violations[0]
+			violated = append(violated, fmt.Sprintf("%s %s, %d times: %s: %v", finding.Check, Violated, finding.ViolationCount, first.Message, first.Operations[len(first.Operations)-1]))
+		} else if finding.Verdict == Inconclusive {
+			inconclusive = append(inconclusive, fmt.Sprintf("%s %s: %s", finding.Check, Inconclusive, finding.InconclusiveReason))
+		}
+	}
+	return strings.Join(slices.Concat(violated, r.InconclusiveReasons, inconclusive), "\n")
+}
+
 // String formats the counter-examples, a table of checks, a table of faults and the verdict.
 func (r *Report) String() string {
 	var text strings.Builder
