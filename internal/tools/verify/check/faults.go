@@ -111,6 +111,9 @@ func checkAvailability(finding *Finding, run *history.History) {
 				}
 			}
 		}
+		if o.End.Sub(o.Start) > RecoveryLimit {
+			waiting.Result.StepEnds = slices.Sorted(slices.Values(slices.Concat(o.Result.StepEnds, listRenameQueueAdvances(run, o))))
+		}
 		if stall := measureStall(run.Faults, &waiting); stall > RecoveryLimit {
 			finding.addViolation([]*operation{o}, "a call was still waiting %v after the last change of the faults, limit %v",
 				stall.Round(time.Millisecond), RecoveryLimit)

@@ -140,8 +140,17 @@ type Result struct {
 	// StepEnds split a long sequence of system calls, so that each is timed by itself. They are kept if it fails.
 	// In the Ordering workload, the first is when the change had returned.
 	StepEnds []Time `json:"step_ends,omitempty"`
+	// Renames are the system calls that renamed between two directories. They are kept if the operation fails.
+	Renames []Rename `json:"renames,omitempty"`
 	// IsUnlinked reports that the file of a Hold had no name left.
 	IsUnlinked bool `json:"unlinked,omitempty"`
+}
+
+// Rename is one rename between two directories. Linux runs one of these at a time per mount.
+type Rename struct {
+	Start        Time `json:"start"`
+	End          Time `json:"end"`
+	IsSuccessful bool `json:"successful,omitempty"`
 }
 
 // GetValue returns the first observed value, or NoValue.
@@ -318,6 +327,10 @@ func (h *History) Widen(uncertainty time.Duration) {
 		}
 		for index, end := range operation.Result.StepEnds {
 			operation.Result.StepEnds[index] = end.Add(uncertainty)
+		}
+		// Renames are compared only within one mount, and so on one clock.
+		for index, rename := range operation.Result.Renames {
+			operation.Result.Renames[index] = Rename{rename.Start.Add(uncertainty), rename.End.Add(uncertainty), rename.IsSuccessful}
 		}
 	}
 }

@@ -31,6 +31,8 @@ type client struct {
 	random   *rand.Rand
 	// directory is the workload's directory, valid during one step.
 	directory string
+	// renames are those of the current operation.
+	renames []history.Rename
 }
 
 // runStep calls step with directory resolved through a descriptor of the mount
@@ -74,6 +76,7 @@ func (c *client) callOnce(operation history.Operation, run func(*history.Result)
 	c.record(&operation)
 
 	var result history.Result
+	c.renames = nil
 	err := run(&result)
 	operation.End = c.Clock.Now()
 	if err == nil {
@@ -82,11 +85,22 @@ func (c *client) callOnce(operation history.Operation, run func(*history.Result)
 		operation.Outcome, operation.Error = history.Failed, err.Error()
 		operation.Result.StepEnds = result.StepEnds
 	}
+	operation.Result.Renames = c.renames
 	c.record(&operation)
 	if err != nil {
 		c.sleep(failureBackoff)
 	}
 	return &operation
+}
+
+// renamePath adds a rename between two directories to the result of the current operation.
+func (c *client) renamePath(source, destination string, flags uint) error {
+	start := c.Clock.Now()
+	err := renamePath(source, destination, flags)
+	if filepath.Dir(source) != filepath.Dir(destination) {
+		c.renames = append(c.renames, history.Rename{Start: start, End: c.Clock.Now(), IsSuccessful: err == nil})
+	}
+	return err
 }
 
 func (c *client) getPath(elements ...string) string {

@@ -40,8 +40,8 @@ func changeEntries(c *client) {
 			change("rmdir", func() error { return retryInterrupted(func() error { return unix.Rmdir(entry) }) })
 		}
 	default:
-		if c.stageMetadata(path.Join("staging", name), createFile) && change("rename in", func() error { return renamePath(staged, entry, 0) }) {
-			change("rename out", func() error { return renamePath(entry, staged, 0) })
+		if c.stageMetadata(path.Join("staging", name), createFile) && change("rename in", func() error { return c.renamePath(staged, entry, 0) }) {
+			change("rename out", func() error { return c.renamePath(entry, staged, 0) })
 		}
 	}
 }

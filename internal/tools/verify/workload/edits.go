@@ -149,7 +149,7 @@ func (c *client) applyToFile(e edit, file *os.File, endStep func()) (err error) 
 	case editTruncateByPath:
 		err = os.Truncate(file.Name(), e.offset)
 	case editRename, editRelink:
-		err = moveAndReturn(e.kind, file.Name(), c.getPath(remoteDirectory, c.generateValue().String()), endStep)
+		err = c.moveAndReturn(e.kind, file.Name(), c.getPath(remoteDirectory, c.generateValue().String()), endStep)
 	case editSync:
 		err = file.Sync()
 	case editSleep:
@@ -160,11 +160,11 @@ func (c *client) applyToFile(e edit, file *os.File, endStep func()) (err error) 
 
 // moveAndReturn leaves the file at name with its content, after it had only temporaryName for a moment.
 // It calls endStep after each system call, because each can wait in the kernel's queue of renames.
-func moveAndReturn(kind editKind, name, temporaryName string, endStep func()) error {
+func (c *client) moveAndReturn(kind editKind, name, temporaryName string, endStep func()) error {
 	for _, move := range [][2]string{{name, temporaryName}, {temporaryName, name}} {
 		var err error
 		if kind == editRename {
-			err = renamePath(move[0], move[1], 0)
+			err = c.renamePath(move[0], move[1], 0)
 		} else if err = os.Link(move[0], move[1]); err == nil {
 			endStep()
 			err = os.Remove(move[0])

@@ -46,7 +46,7 @@ func moveDirectory(c *client) {
 		return
 	}
 	c.call(history.Operation{Kind: history.Move, Key: source, Method: "to " + destination}, func(result *history.Result) error {
-		err := renamePath(c.getPath(source), c.getPath(destination), 0)
+		err := c.renamePath(c.getPath(source), c.getPath(destination), 0)
 		return expectErrno(result, err, unix.ENOENT, unix.EINVAL)
 	})
 }

@@ -91,7 +91,7 @@ func (c *client) createName(key string, fileType history.FileType, method string
 		case "link":
 			err = os.Link(c.getPath(source), target)
 		case "rename":
-			err = renamePath(c.getPath(source), target, unix.RENAME_NOREPLACE)
+			err = c.renamePath(c.getPath(source), target, unix.RENAME_NOREPLACE)
 		case "mkdir":
 			err = os.Mkdir(target, 0o755)
 		case "symlink":

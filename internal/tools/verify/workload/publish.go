@@ -60,7 +60,7 @@ func publishFile(c *client) {
 		}
 		c.sleepUpTo(maxUnsavedTime)
 		if operation.Method == methodRenameClose {
-			return explainByClose(renamePath(temporary, c.getPath(operation.Key), 0), file.Close())
+			return explainByClose(c.renamePath(temporary, c.getPath(operation.Key), 0), file.Close())
 		}
 		closeErr := file.Close()
 		if closeErr != nil {
@@ -80,7 +80,7 @@ func publishFile(c *client) {
 				return explainByClose(err, closeErr)
 			}
 		}
-		return explainByClose(renamePath(source, c.getPath(operation.Key), 0), closeErr)
+		return explainByClose(c.renamePath(source, c.getPath(operation.Key), 0), closeErr)
 	})
 	c.readFile(operation.Key, MethodRead)
 }

@@ -110,7 +110,7 @@ func replaceFile(c *client) {
 		}
 		return saveStampedFile(staged, operation.Value, operation.Size)
 	}) {
-		c.call(operation, func(*history.Result) error { return renamePath(c.getPath(temporaryName), c.getPath(target), flags) })
+		c.call(operation, func(*history.Result) error { return c.renamePath(c.getPath(temporaryName), c.getPath(target), flags) })
 	}
 }
 
@@ -217,7 +217,7 @@ func writeAttribute(c *client) {
 			if err := os.Symlink(value.String(), temporary); err != nil {
 				return err
 			}
-			return renamePath(temporary, c.getPath(key), 0)
+			return c.renamePath(temporary, c.getPath(key), 0)
 		}
 		if isSize(key) {
 			return os.Truncate(c.getPath(key), int64(value))

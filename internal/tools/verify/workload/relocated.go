@@ -44,7 +44,7 @@ func relocateTree(c *client) {
 	parents := c.random.Perm(len(treeParents))
 	source, destination := treeParents[parents[0]], treeParents[parents[1]]
 	c.call(history.Operation{Kind: history.Stage, Key: "tree", Method: source + " to " + destination}, func(result *history.Result) error {
-		return expectErrno(result, renamePath(c.getPath(source, "tree"), c.getPath(destination, "tree"), 0), unix.ENOENT)
+		return expectErrno(result, c.renamePath(c.getPath(source, "tree"), c.getPath(destination, "tree"), 0), unix.ENOENT)
 	})
 }
 

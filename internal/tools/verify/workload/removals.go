@@ -67,7 +67,7 @@ func removeDirectory(c *client) {
 		if err := os.Mkdir(source, 0o755); err != nil {
 			return err
 		}
-		return expectErrno(result, renamePath(source, target, 0), unix.ENOTEMPTY)
+		return expectErrno(result, c.renamePath(source, target, 0), unix.ENOTEMPTY)
 	})
 	c.sleepUpTo(removalPeriod / 2)
 	c.readFile(path.Join(directory, "file"), MethodRead)

@@ -54,7 +54,7 @@ func deliverJob(c *client) {
 	temporaryName := getJobPath(history.SpoolStaging, job)
 	if c.stageFile(temporaryName, func(path string) error { return saveFile(path, os.O_CREATE, generateContent(job, blockSize)) }) {
 		c.call(history.Operation{Kind: history.Write, Key: history.SpoolQueue, Value: job}, func(*history.Result) error {
-			return renamePath(c.getPath(temporaryName), c.getPath(getJobPath(history.SpoolQueue, job)), 0)
+			return c.renamePath(c.getPath(temporaryName), c.getPath(getJobPath(history.SpoolQueue, job)), 0)
 		})
 	}
 }
@@ -88,7 +88,7 @@ func consumeJob(c *client) {
 		return
 	}
 	c.call(history.Operation{Kind: history.Claim, Key: history.SpoolQueue, Value: job}, func(result *history.Result) error {
-		return expectErrno(result, renamePath(source, destination, 0), unix.ENOENT)
+		return expectErrno(result, c.renamePath(source, destination, 0), unix.ENOENT)
 	})
 }
 

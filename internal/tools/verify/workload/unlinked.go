@@ -37,7 +37,7 @@ func replaceOrUnlinkFile(c *client) {
 		if err := saveFile(path, os.O_CREATE, generateContent(value, c.generateSize())); err != nil {
 			return err
 		}
-		return renamePath(path, c.getPath(key), 0)
+		return c.renamePath(path, c.getPath(key), 0)
 	})
 }
 
