@@ -11,7 +11,6 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount/dentry"
 )
 
 const (
@@ -116,40 +115,12 @@ func (handler *handler) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse
 	return handler.listDirectory(input, false, out.AddDirEntry)
 }
 
+// ReadDirPlus fetches the attributes for the lookups that follow, and gives the kernel none: every node ID stays 0.
+//
+// parse_dirplusfile starts the timeouts of an entry only after it has copied the entry to the caller's buffer.
+// That page fault can outlast any lease, and no request shows when it has ended.
 func (handler *handler) ReadDirPlus(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return handler.listDirectory(input, true, func(entry fuse.DirEntry) bool {
-		entryOut := out.AddDirLookupEntry(entry)
-		if entryOut != nil && entry.Name != "." && entry.Name != ".." && !dentry.IsAlias(client.Inode(input.NodeId)) {
-			handler.fillListedEntry(handler.getName(input.NodeId, entry.Name), client.Inode(entry.Ino), entryOut)
-		}
-		return entryOut != nil
-	})
-}
-
-// fillListedEntry saves the kernel a lookup if the name is leased and needs no special handling. Otherwise the node ID stays 0.
-func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, out *fuse.EntryOut) {
-	entry, isLeased := handler.inodes.LookupCached(name.Directory, name.Name)
-	// The size of an open file changes only after refreshPages.
-	if !isLeased || entry.Inode != inode || handler.cache.pages.isOpen(inode) || handler.cache.pages.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
-		return
-	}
-	if handler.aliases.FindAlias(name) != 0 || handler.cache.names.isRenameSource(name) || entry.IsDirectory() && handler.tree.MayBeElsewhere(inode, name) {
-		return
-	}
-	timeout := handler.cache.names.grantEntry(&handler.reply, name, &entry)
-	if timeout == 0 {
-		return
-	}
-	if entry.IsDirectory() {
-		if _, isClaimed := handler.tree.ClaimPosition(inode, name); !isClaimed {
-			return
-		}
-	}
-	handler.fillEntry(inode, &entry, out)
-	out.SetEntryTimeout(timeout)
-	// A listing shares the lock of the directory.
-	handler.names.SettleName(name, inode, handler.reply.startTime)
-	handler.recordName(name, inode, &entry, out)
+	return handler.listDirectory(input, true, func(entry fuse.DirEntry) bool { return out.AddDirLookupEntry(entry) != nil })
 }
 
 // listDirectory passes the entries from input.Offset on to add, until that reports a full reply or a batch ends.

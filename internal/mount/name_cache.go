@@ -100,12 +100,6 @@ func (cache *nameCache) expectInheritedRetries() {
 	cache.entries.renames.inheritedDeadline = time.Now().Add(renameRetryTimeout)
 }
 
-func (cache *nameCache) isRenameSource(name client.Name) bool {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	return cache.entries.renames.isSource(name)
-}
-
 // forgetEntry records that the reply to a successful mutation expires the name in the kernel.
 func (cache *nameCache) forgetEntry(name client.Name) {
 	cache.mu.Lock()

@@ -3,9 +3,7 @@ package fusedev
 import (
 	"testing"
 	"time"
-	"unsafe"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -45,20 +43,4 @@ func TestExpiryFlagStaysSetUntilItIsReleased(t *testing.T) {
 	require.NoError(t, err)
 	assert.Same(t, held.word, reused.word)
 	assert.False(t, reused.isSet())
-}
-
-func TestClearTimeoutsOfListing(t *testing.T) {
-	body := make([]byte, 4096)
-	list := fuse.NewDirEntryList(body, 0)
-	var entries []*fuse.EntryOut
-	for _, name := range []string{"a", "12345678", "123456789"} {
-		entry := list.AddDirLookupEntry(fuse.DirEntry{Name: name})
-		*entry = fuse.EntryOut{NodeId: 7, EntryValid: 1, AttrValid: 1, EntryValidNsec: 1, AttrValidNsec: 1}
-		entries = append(entries, entry)
-	}
-	end := list.AddDirLookupEntry(fuse.DirEntry{Name: "end"})
-	ClearTimeouts(OpcodeReadDirPlus, body[:uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(&body[0]))])
-	for _, entry := range entries {
-		assert.Equal(t, fuse.EntryOut{NodeId: 7}, *entry)
-	}
 }

@@ -74,18 +74,6 @@ func ClearTimeouts(opcode uint32, body []byte) {
 	switch opcode {
 	case OpcodeGetAttr, OpcodeSetAttr:
 		(*fuse.AttrOut)(unsafe.Pointer(&body[0])).SetTimeout(0)
-	case OpcodeReadDirPlus:
-		// listedEntry is struct fuse_direntplus. The name follows, padded to 8 bytes.
-		type listedEntry struct {
-			fuse.EntryOut
-			_, _        uint64
-			nameSize, _ uint32
-		}
-		for len(body) > 0 {
-			ClearTimeouts(OpcodeLookup, body)
-			nameSize := (*listedEntry)(unsafe.Pointer(&body[0])).nameSize
-			body = body[unsafe.Sizeof(listedEntry{})+uintptr(nameSize+7)&^7:]
-		}
 	default:
 		// Every other reply with a timeout starts with an entry.
 		entry := (*fuse.EntryOut)(unsafe.Pointer(&body[0]))

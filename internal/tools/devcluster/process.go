@@ -156,15 +156,22 @@ func readProcessStat(pid int) (procfs.ProcStat, error) {
 	return entry.Stat()
 }
 
-// isPaused reports whether a signal has stopped every thread of the process.
+// isPaused reports whether a signal has stopped the process.
 func isPaused(pid int) bool {
-	threads, err := procfs.AllThreads(pid)
+	threads, _ := procfs.AllThreads(pid) // A process that has exited has none.
+	var states strings.Builder
 	for _, thread := range threads {
-		if stat, err := thread.Stat(); err == nil && stat.State != "T" {
-			return false
+		if stat, err := thread.Stat(); err == nil {
+			states.WriteString(stat.State)
 		}
 	}
-	return err == nil && len(threads) > 0
+	return isGroupStopped(states.String())
+}
+
+// isGroupStopped reports whether no thread can run another instruction of its own, given one letter of proc_pid_stat(5) for each.
+// A thread in state D stops when it leaves the kernel. That may be never, if it waits for a caller that waits for the stopped daemon.
+func isGroupStopped(states string) bool {
+	return strings.Contains(states, "T") && strings.Trim(states, "TD") == ""
 }
 
 // killOrphans kills the processes of an earlier run whose controller was killed.

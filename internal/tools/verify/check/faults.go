@@ -34,7 +34,7 @@ func checkMinority(finding *Finding, run *history.History) {
 			if o.Start < fault.Injected || o.Start > fault.Healing || !fault.Isolates(o) {
 				continue
 			}
-			isChange := o.Kind.IsMutation() && o.Result.Errno == ""
+			isChange := o.Kind.IsMutation() && o.Result.Errno == "" && !mayOpenEarlierFile(run, o, fault.Injected)
 			isForbidden := isChange || o.Start > fault.Injected.Add(leaseLimit)
 			// Such a close neither saves nor observes anything.
 			if !isForbidden || o.Kind == history.Browse && o.Method == history.MethodCloseSaved {
@@ -47,6 +47,14 @@ func checkMinority(finding *Finding, run *history.History) {
 			}
 		}
 	}
+}
+
+// mayOpenEarlierFile reports whether o is a create without O_EXCL of a name that another create may have added before cutTime.
+// It then changes nothing, and needs only the leases of a read.
+func mayOpenEarlierFile(run *history.History, o *operation, cutTime history.Time) bool {
+	return o.Kind == history.Create && strings.HasPrefix(o.Method, history.MethodPlainPrefix) && slices.ContainsFunc(run.Operations, func(other *operation) bool {
+		return other.Kind == history.Create && other.Workload == o.Workload && other.Key == o.Key && other.Start < cutTime && other.Result.Errno == ""
+	})
 }
 
 // isRefusedByFullVolume reports whether o stores data, and got ENOSPC while the volume was full or shortly after.
