@@ -18,7 +18,7 @@ From the check of a read's pages until its caller has made them dirty again, *no
 |---|---|
 | The watchdog's drops were unknown | The check follows the end of those that have begun. The reply has the pages' deadline, so the kernel refuses it once another can begin. |
 | Only an eviction waited for reads; other notifications counted if a fill ended during them | Every notification runs in `runDrop`. |
-| A drop waited 5 ms for the caller to dirty its pages, and the inode's lock was released after 1 s | Both wait until that thread has slept elsewhere, sent a request or used 30 ms of CPU time. |
+| A drop waited 5 ms for the caller to dirty its pages, and the inode's lock was released after 1 s | Both wait until that thread has slept elsewhere, sent a request or used 30 ms of CPU time. Delays remain only without evidence: 5 ms for a hidden caller, and 1 s for an uninterruptible sleep without a stack. |
 | A pin was assumed to precede its request by at most 20 ms, or 100 ms for a refill | It follows the thread's previous reply. |
 | Three records listed recalls, writes and refills | One lists write-backs. A pin makes its page dirty, so any drop of it follows a write-back, including the kernel's own for `mmap` or a new mtime. |
 | A call with an unknown buffer had pinned nothing | It may have pinned any shared writable mapping of its process. `read` and `pread64` of 32-bit programs are decoded. |
@@ -33,6 +33,20 @@ Linux 7.3, on a loaded host.
 | `unrequested_drop_loses_read_into_mapping` | 4 of 4 | 0 of 4 |
 | 32-bit `pread64` and `preadv` beside recalls, 12 s each | 16 of 7,383 reads lost | 0 of 1,402; 260 with `EINTR` |
 
+## Drops that the daemon cannot delay
+
+A second reader showed that the `mmap` of another process, every 3 ms, still lost 19 of 4,721 reads: it drops pages without a request, also between the check and the reply.
+Where the buffer is known, the daemon now puts the read's data into the file itself. Runs of 12 s, with an `mmap` and a `munmap` about every 1 and 3 ms:
+
+| Daemon | Lost reads |
+|---|---|
+| As above | 62 of 5,787 |
+| Adds the data to a write-back that arrives after the check | 19 of 9,420. With private mappings none of 16,053, which showed the rest: `fuse_vma_close` writes pages back, and the drop of a clean page sends nothing |
+| **Also buffers the data before the reply, after an earlier write-back** | 0 of 17,953 |
+
+The repair was first rejected, because a payload does not show whether it precedes the reply or follows a later store. The reader's stack does:
+a drop keeps the page locked until its write-back is answered, so a reader that has not returned waits in `set_page_dirty_lock`.
+
 ## Cost
 
 A thread of a multithreaded process gets one `EINTR` for a read into a page that was written back and filled again since its last `open`, `stat`, `write`, `close` or read.
@@ -40,6 +54,5 @@ Another thread could have mapped the page again after the pin. A read into a map
 
 ## Rejected, by reading 6.12
 
-- Repairing the file with the data of a late write-back. Its payload does not show whether it was copied before the reply, or a later store has changed it.
 - Failing the mapping if a page is absent after the reply. The caller's own `munmap` or `stat` looks the same.
 - Refusing hidden callers' reads after a write-back. [That was tried](bug-read-into-mapping.md), and failed programs that map nothing.

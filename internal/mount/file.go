@@ -162,6 +162,7 @@ func (handler *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		handler.prefix.Clear()
 		return
 	}
+	file.release.Lock()
 	// A thread that was killed during an append shows that call in /proc until it has exited.
 	if split := handler.splitAppends.get(file.inode); split != nil && split.file == file {
 		handler.finishSplitAppend(split)

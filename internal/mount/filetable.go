@@ -23,7 +23,9 @@ var errStateLost = fmt.Errorf("the mount daemon was restarted while the file had
 
 // openFile is a FUSE file handle. Its number is its index in the handle table plus one.
 type openFile struct {
-	number uint64
+	// release is locked for good by the RELEASE. A request on another file read-locks it, without waiting, to use this one.
+	release sync.RWMutex
+	number  uint64
 	// inode is the kernel's identity of the file, possibly an alias.
 	inode client.Inode
 	flags int

@@ -22,7 +22,7 @@ import (
 //
 //   - A read is admitted only if its pages are still attached; see [handler.admitDirectRead]. Otherwise it fails.
 //   - No drop runs from the admission until the caller has made the pages dirty; see [cacheCore.runDrop] for the daemon's drops,
-//     [handler.excludeExpiry] for the supervisor's, and write_exclusion.go for those of writes.
+//     [handler.excludeExpiry] for the supervisor's, and write_exclusion.go for those of writes. read_repair.go covers the kernel's other drops.
 
 const (
 	// pinRetentionTime exceeds the longest wait of a read or a page fault.
@@ -75,17 +75,21 @@ type directRead struct {
 	answered, released chan struct{}
 	// lockReleases ends the holds of [mappingCache.excludeWrites]. Only the goroutine of the request uses it.
 	lockReleases []func()
+	// data is a copy of the reply for a mapped buffer. It is set before isAdmitted.
+	data []byte
 
 	// The cache's mutex guards these fields.
 
 	// isAdmitted is set when the reply waits for nothing any more. Drops of pinnedNodes then wait for the release.
 	isAdmitted  bool
 	pinnedNodes []*node
-	// disruptionCount counts the drops that have begun and the holds that have timed out. Either outdates a check of the pages.
+	// disruptionCount counts the drops, write-backs and fills that have begun and the holds that have timed out. Each outdates a check of the pages.
 	disruptionCount int
 	isAnswered      bool
 	// hasLaterFill is set by a fill that the thread has caused, probably after this read.
 	hasLaterFill bool
+	// hasLaterRead is set by the thread's next direct read.
+	hasLaterRead bool
 
 	// listing sets pinned, and then closes listed.
 	listing sync.Once
@@ -192,6 +196,11 @@ func (cache *mappingCache) beginDirectRead(reply *reply, requested content.Range
 	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
+	if len(cache.pins.nodes) > 0 {
+		for read := range cache.pins.reads {
+			read.hasLaterRead = read.hasLaterRead || read.threadID == reply.threadID
+		}
+	}
 	cache.pins.reads[reply.directRead] = struct{}{}
 	if isRepeated {
 		delete(cache.pins.unpinnedTimes, reply.threadID)
@@ -235,7 +244,7 @@ func (cache *mappingCache) waitForDirtyPages(read *directRead) {
 		state := cache.readScheduling(read.threadID)
 		isAsleep := !isOnRunQueue && !state.IsRunnable && !state.IsUninterruptible
 		cache.mu.Lock()
-		hasLaterRequest, hasLaterFill := cache.pins.unpinnedTimes[read.threadID].After(answerTime), read.hasLaterFill
+		hasLaterRequest, hasLaterFill := read.hasLaterRead || cache.pins.unpinnedTimes[read.threadID].After(answerTime), read.hasLaterFill
 		cache.mu.Unlock()
 		if hasLaterRequest || isAsleep || state.CPUTicks-first.CPUTicks >= replyTickCount {
 			return

@@ -40,7 +40,7 @@ func TestDropsWaitForTheCallerOfAnAnsweredRead(t *testing.T) {
 				var hasRun atomic.Bool
 				fixture.readScheduling = func(uint32) threadinfo.SchedulingState { return threadinfo.SchedulingState{IsRunnable: !hasRun.Load()} }
 				reader, node := fixture.beginMappedRead()
-				require.NoError(t, reader.admitDirectRead())
+				require.NoError(t, reader.admitDirectRead(nil))
 				fixture.kernel.takeNotifications()
 				go drop(fixture, node)
 				time.Sleep(2 * maxReadWaitTime)
@@ -62,7 +62,7 @@ func TestAdmissionFollowsTheDropsOfTheSupervisor(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		reader, node := fixture.beginMappedRead()
 		unblock, result := fixture.kernel.block(), make(chan error)
-		go func() { result <- reader.admitDirectRead() }()
+		go func() { result <- reader.admitDirectRead(nil) }()
 		assert.Equal(t, []string{"expiry 7"}, fixture.kernel.takeNotifications())
 		unblock()
 		require.NoError(t, <-result)
@@ -75,7 +75,7 @@ func TestDropDuringTheCheckOfAReadRepeatsIt(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		reader, node := fixture.beginMappedRead()
 		unblock, result := fixture.kernel.block(), make(chan error)
-		go func() { result <- reader.admitDirectRead() }()
+		go func() { result <- reader.admitDirectRead(nil) }()
 		synctest.Wait()
 		require.NoError(t, fixture.runDrop(node, func() error { return nil }))
 		unblock()

@@ -51,7 +51,7 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	size, err := read(file, handle, buffer, input.Offset)
 	finishTailRead(size)
 	if err == nil && size > 0 && handler.reply.directRead != nil {
-		err = handler.admitDirectRead()
+		err = handler.admitDirectRead(buffer[:size])
 	}
 	if err != nil {
 		return nil, getStatus(err)
@@ -182,5 +182,6 @@ func (cache *pageCache) noteFill(node *node, writeLease *mappingLease, pages con
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.pages.mapping.pins.writeBacks.noteFill(pages)
+	cache.pins.disruptReads(node, pages)
 	node.pages.noteFill(writeLease, pages)
 }

@@ -62,13 +62,15 @@ func (log *writeBackLog) listWrittenBack(buffers []threadinfo.AddressRange, star
 	return parts, refilledParts
 }
 
-// admitDirectRead is the last step before a successful reply. It fails if the pages of read may have been detached.
-func (handler *handler) admitDirectRead() error {
+// admitDirectRead is the last step before a successful reply with data. It fails if the pages of read may have been detached.
+func (handler *handler) admitDirectRead(data []byte) error {
 	ctx, cache, read := handler.ctx, handler.cache.mappings, handler.reply.directRead
 	if cache.admitWithoutCheck(read) {
 		return nil
 	}
-	read.listMappedBuffers()
+	if len(read.listMappedBuffers()) > 0 && read.pinned.IsExact {
+		read.data = slices.Clone(data)
+	}
 	for {
 		disruptionCount, err := cache.waitForDrops(ctx, read)
 		if err == nil {
@@ -76,6 +78,9 @@ func (handler *handler) admitDirectRead() error {
 		}
 		if err == nil {
 			err = cache.checkPinnedPages(ctx, read)
+		}
+		if err == nil {
+			err = handler.bufferCleanedPages(read)
 		}
 		if err != nil {
 			return err
@@ -197,6 +202,11 @@ func (cache *mappingCache) checkPinnedPages(ctx context.Context, read *directRea
 	if !slices.ContainsFunc(read.pinnedNodes, func(node *node) bool { return cache.mayBeDetached(read, node) }) {
 		return nil
 	}
+	return cache.refuseRead(read)
+}
+
+// refuseRead keeps the repetition of read from failing for the same events.
+func (cache *mappingCache) refuseRead(read *directRead) error {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.pins.setUnpinnedTime(read.threadID, time.Now())

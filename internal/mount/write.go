@@ -257,13 +257,24 @@ func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSucces
 
 // writeBack buffers the stores in dirty pages.
 func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset uint64, data []byte) error {
-	cache, mapping := handler.cache, &file.node.pages.mapping
-	mapping.writeBacks.RLock()
-	defer mapping.writeBacks.RUnlock()
-	cache.pages.beginWrite(file, false)
-	mapping.writes.Lock()
-	defer mapping.writes.Unlock()
+	defer file.node.pages.mapping.lockForWriteBack()()
+	handler.cache.pages.beginWrite(file, false)
+	handler.cache.mappings.repairWriteBack(file.node, offset, data)
+	return handler.bufferStores(file, handle, offset, data)
+}
 
+func (mapping *mappingState) lockForWriteBack() (unlock func()) {
+	mapping.writeBacks.RLock()
+	mapping.writes.Lock()
+	return func() {
+		mapping.writes.Unlock()
+		mapping.writeBacks.RUnlock()
+	}
+}
+
+// bufferStores needs the locks of [mappingState.lockForWriteBack].
+func (handler *handler) bufferStores(file *openFile, handle *client.Handle, offset uint64, data []byte) error {
+	cache := handler.cache
 	dirty := content.NewRange(offset, len(data))
 	lease, parts, size, err := cache.pages.selectWriteBack(file.node, dirty)
 	if errors.Is(err, errUnorderedStore) {
@@ -353,6 +364,5 @@ func (cache *pageCache) noteCachedWrite(node *node, copied, changed content.Rang
 func (cache *pageCache) selectWriteBack(node *node, dirty content.Range) (_ *mappingLease, parts []content.Range, checkedSize uint64, _ error) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node.pages.mapping.pins.writeBacks.noteWriteBack(dirty.RoundToPages(), time.Now())
 	return node.pages.selectWriteBack(dirty)
 }

@@ -3,12 +3,16 @@
 Trigger: east reads a file of europe into a mapping, over a delayed link. Meanwhile another thread maps the file again, which drops all
 pages, and touches the first mapping, so that its page table is full again. The read is made with pread, AIO and io_uring.
 Expected: the mapping has the source's content once a read succeeds; EINTR and EAGAIN are allowed. With --control the thread does nothing.
+Then pread is repeated for 10 s while another process keeps mapping and unmapping the file, so that drops and write-backs overlap the replies.
 """
 
 import ctypes
 import mmap
+import multiprocessing
 import os
+import random
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -62,11 +66,37 @@ def check_read(cluster: DevCluster, name: str, read: Callable[[int, mmap.mmap], 
         raise PromiseBroken("the source's content", f"{copy.count(0)} zeros in {SIZE} bytes after a read with {name}")
 
 
+def check_repeated_reads(cluster: DevCluster, is_control: bool) -> None:
+    content, read_count, lost_count = os.urandom(2 * SIZE), 0, 0
+    (cluster.east / "source").write_bytes(content)
+    (cluster.east / "copy").write_bytes(bytes(SIZE))
+    with open(cluster.east / "source", "a+b") as source, open(cluster.east / "copy", "r+b") as destination:
+        deadline = time.monotonic() + 10
+
+        def drop_pages() -> None:
+            while not is_control and time.monotonic() < deadline:
+                map_and_unmap(destination.fileno())
+                time.sleep(random.uniform(0, 0.004))
+
+        mapper = multiprocessing.get_context("fork").Process(target=drop_pages)
+        mapper.start()
+        with mmap.mmap(destination.fileno(), SIZE) as mapping:
+            while time.monotonic() < deadline:
+                read_count += 1
+                offset = read_count % SIZE
+                os.preadv(source.fileno(), [mapping], offset)
+                lost_count += mapping[:] != content[offset : offset + SIZE]
+        mapper.join()
+    if lost_count:
+        raise PromiseBroken("the source's content", f"{lost_count} of {read_count} reads lost")
+
+
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster:
         check_read(cluster, "pread", lambda source, mapping: os.preadv(source, [mapping], 0), is_control)
         for name, queue in (("aio", AioQueue()), ("io_uring", RingQueue())):
             check_read(cluster, name, lambda source, mapping, queue=queue: queue.run_request(queue.READ, source, mapping, 0), is_control)
+        check_repeated_reads(cluster, is_control)
 
 
 run_script(check)

@@ -41,6 +41,8 @@ type AddressRange struct {
 	start, end uint64
 	// device and fileOffset locate start in a mapped file. Only intersectArea sets them.
 	device, fileOffset uint64
+	// dataOffset locates start in the data of a READ. Only locateBuffers and the functions that clip its result set it.
+	dataOffset uint64
 	// hasRepeatedPage is set by markRepeatedPages.
 	hasRepeatedPage bool
 }
@@ -50,10 +52,23 @@ func ClipToFileRange(buffers []AddressRange, start, end uint64) (parts []Address
 	for _, buffer := range buffers {
 		if first, last := max(start, buffer.fileOffset), min(end, buffer.fileOffset+buffer.end-buffer.start); first < last {
 			address := buffer.start + first - buffer.fileOffset
-			parts = append(parts, AddressRange{address, address + last - first, buffer.device, first, buffer.hasRepeatedPage})
+			parts = append(parts, AddressRange{address, address + last - first, buffer.device, first, buffer.dataOffset + address - buffer.start, buffer.hasRepeatedPage})
 		}
 	}
 	return parts
+}
+
+// SelectData returns the part of a reply's data that belongs at mapped addresses, and its offset in their file.
+func (addresses AddressRange) SelectData(data []byte) (fileOffset uint64, _ []byte) {
+	data = data[min(addresses.dataOffset, uint64(len(data))):]
+	return addresses.fileOffset, data[:min(addresses.end-addresses.start, uint64(len(data)))]
+}
+
+// locateBuffers sets the dataOffset of buffers that a reply fills in order.
+func locateBuffers(buffers []AddressRange) {
+	for index := 1; index < len(buffers); index++ {
+		buffers[index].dataOffset = buffers[index-1].dataOffset + sumSizes(buffers[index-1:index])
+	}
 }
 
 // listBuffers returns the addresses that a thread reads or writes, or nil if they are unknown.
@@ -98,6 +113,8 @@ type PinnedMappings struct {
 	IsComplete bool
 	// IsExact is false if the call hides its buffers. Buffers then holds all such mappings of the process.
 	IsExact bool
+	// IsAmbiguous is set if the buffers of several submitted reads fit the request.
+	IsAmbiguous bool
 	// IsRingRead is set for io_uring, which always hides them.
 	IsRingRead bool
 }
@@ -122,8 +139,9 @@ func ListPinnedMappings(threadID uint32, offset, size uint64) PinnedMappings {
 		return PinnedMappings{IsComplete: true, IsExact: true}
 	}
 	markRepeatedPages(buffers)
+	locateBuffers(buffers)
 	mapped, isComplete := listMappedBuffers(threadID, buffers)
-	return PinnedMappings{Buffers: mapped, IsComplete: isComplete, IsExact: true}
+	return PinnedMappings{Buffers: mapped, IsComplete: isComplete, IsExact: true, IsAmbiguous: sumSizes(buffers) != size}
 }
 
 // listPinnedBuffers returns the buffers of a call that has sent a READ for size bytes at offset, or nil if they are unknown.
@@ -179,7 +197,7 @@ func IsDirtyingPages(threadID uint32, state SchedulingState) (isDirtying, isKnow
 	}
 	// This is set_page_dirty_lock, or folio_mark_dirty_lock from Linux 6.13.
 	stack := ReadStack(threadID)
-	return strings.Contains(stack, "_dirty_lock+"), stack != "" && ReadSchedulingState(threadID).IsUninterruptible
+	return strings.Contains(stack, "_dirty_lock+") && strings.Contains(stack, "fuse_direct"), stack != "" && ReadSchedulingState(threadID).IsUninterruptible
 }
 
 // getReadOffset returns the offset in the file at which a read has begun. The descriptor's position changes only when the call ends.
@@ -240,6 +258,12 @@ func HasAbsentPage(threadID uint32, buffers []AddressRange) bool {
 	return HasPageTables() && !matchAllPages(threadID, buffers, func(entry uint64) bool { return entry&pagePresentBit != 0 })
 }
 
+// HasStacks reports whether /proc shows kernel stacks to the daemon.
+var HasStacks = sync.OnceValue(func() bool {
+	_, err := os.ReadFile("/proc/self/stack")
+	return err == nil
+})
+
 // HasPageTables reports whether the kernel has CONFIG_PROC_PAGE_MONITOR.
 var HasPageTables = sync.OnceValue(func() bool { return unix.Access("/proc/self/pagemap", unix.F_OK) == nil })
 
@@ -292,7 +316,7 @@ func intersectArea(area *procfs.ProcMap, buffers []AddressRange) (parts []Addres
 	for _, buffer := range buffers {
 		if start, end := max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr)); start < end {
 			fileOffset := uint64(area.Offset) + start - uint64(area.StartAddr)
-			parts = append(parts, AddressRange{start, end, area.Dev, fileOffset, buffer.hasRepeatedPage})
+			parts = append(parts, AddressRange{start, end, area.Dev, fileOffset, buffer.dataOffset + start - buffer.start, buffer.hasRepeatedPage})
 		}
 	}
 	return parts

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -24,4 +25,16 @@ func TestMarkRepeatedPages(t *testing.T) {
 		index := slices.IndexFunc(test.buffers, func(buffer AddressRange) bool { return buffer.hasRepeatedPage })
 		require.Equal(t, test.expectedIndex, index, name)
 	}
+}
+
+func TestSelectDataFollowsSegmentsAndMappings(t *testing.T) {
+	// The first segment is private, the second crosses the start of the mapping, and the reply ends inside the third.
+	buffers := []AddressRange{{start: 10, end: 12}, {start: 98, end: 103}, {start: 105, end: 109}}
+	locateBuffers(buffers)
+	mapped, content := intersectArea(&procfs.ProcMap{StartAddr: 100, EndAddr: 200, Offset: 1000}, buffers), []byte("........")
+	for _, part := range ClipToFileRange(mapped, 1001, 1009) {
+		offset, data := part.SelectData([]byte("abcdefghi"))
+		copy(content[offset-1001:], data)
+	}
+	require.Equal(t, "fg..hi..", string(content))
 }
