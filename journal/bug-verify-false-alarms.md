@@ -14,6 +14,7 @@
   its waiters, and a rename that later ones pass. Excusing any rename while others succeed would have hidden the last.
 - **A plain create of an existing name** within the lease of a cut-off mount counted as a saved change in `minority`. It now counts as a read if another create of that name began before the cut.
 - **`kivo dev fault pause` waited for two minutes** until every thread was in state T. A thread in state D now counts as stopped; that one was in it is inferred.
+- **A successful `kivo owner move` counted as a failed fault,** once, because the starved recorder took over a second to read its output.
 - **Lost write leases are not excused.** A restarted node took 8 s to catch up, so the next partition left no quorum, and `close` failed with `EIO` on a mount without a fault.
   Promise 1 allows that, and the check does not. With less than about 1.5 cores the test can therefore still fail.
 

@@ -194,7 +194,8 @@ func (i *Injector) runCommand(ctx context.Context, timeout time.Duration, argume
 	defer cancel()
 	command := exec.CommandContext(ctx, i.Executable, arguments...)
 	command.WaitDelay = time.Second
-	if output, err := command.CombinedOutput(); err != nil {
+	// ErrWaitDelay means that the command succeeded, and that its output was not copied in time.
+	if output, err := command.CombinedOutput(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
 		return fmt.Errorf("kivo %q: %w: %s", arguments, err, bytes.TrimSpace(output))
 	}
 	return nil
