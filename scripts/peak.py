@@ -5,10 +5,13 @@ The default is a third of the peak: one spool of 336 mounts, each at the peak's 
 Arguments after "--" go to "kivo bench". Requires root. A sixth of the peak on 14 cores:
 
     scripts/peak.py --clients 56 --node-cpus 18-22 --proxy-cpus 23 --load-cpus 24-31
+
+A scenario adds a fault, and prints the worst second of each phase. With --output-directory, timeline.csv has every second.
 """
 
 import argparse
 import collections
+import csv
 import json
 import os
 import shutil
@@ -18,8 +21,9 @@ import sys
 import tempfile
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, DefaultDict
+from typing import Any, Callable, DefaultDict, NamedTuple
 
 REGIONS = ("east", "west", "europe")
 PEAK_RATE_PER_MOUNT = 2750 / 42
@@ -34,6 +38,36 @@ ROLES = ("nodes", "daemons", "load", "proxy")
 Totals = DefaultDict[str, float]
 
 
+class Event(NamedTuple):
+    second: int
+    # An action of "kivo dev fault", or one of SURGE_ACTIONS.
+    action: str
+    target: str = ""
+
+
+SURGE_ACTIONS = ("surge", "surge-end")
+# The goal is that latency is back this many seconds after an event.
+RECOVERY_SECONDS = 10
+FAULT_START_SECOND = 10
+CLIENT_STATE_ARGUMENTS = ["--cached-files", "5000", "--held-locks", "5"]
+
+
+class Scenario(NamedTuple):
+    start_action: str
+    end_action: str
+    target: str
+    fault_seconds: int
+    bench_arguments: list[str]
+
+
+SCENARIOS = {
+    "hub-loss": Scenario("kill", "start", "east", 25, CLIENT_STATE_ARGUMENTS),
+    # The region's calls fail and its locks are lost once the cut has outlasted their sessions, so the exit status is 1.
+    "region-cut": Scenario("partition", "heal", "europe", 40, CLIENT_STATE_ARGUMENTS),
+    "overload": Scenario(*SURGE_ACTIONS, "", 60, []),
+}
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--kivo", type=Path, default=Path("bin/kivo"), help="the binary of the nodes, mounts and proxy")
@@ -42,11 +76,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--clients", type=int, default=112, help="mounts per region")
     parser.add_argument("--rate", type=float, help="requests per second and region (default: 65.5 per mount)")
     parser.add_argument("--api", action="store_true", help="use the Go API instead of mounts")
-    parser.add_argument("--churn", default="3m", help="mean lifetime of a mount; 0 keeps all")
+    parser.add_argument("--churn", help="mean lifetime of a mount; 0 keeps all (default: 3m, and 0 in a scenario)")
+    parser.add_argument("--scenario", choices=SCENARIOS, help="east's nodes are killed, europe is cut off, or the rate is four times as high")
+    parser.add_argument("--fault-seconds", type=int, help="duration of the scenario's fault (default: 25, 40 and 60)")
+    parser.add_argument("--fault-target", help="region or node of the scenario's fault")
     parser.add_argument("--shards", type=int, default=8)
     parser.add_argument("--rtt", default="east-west=30ms")
     parser.add_argument("--warmup", type=int, default=15, help="seconds")
-    parser.add_argument("--duration", type=int, default=300, help="seconds")
+    parser.add_argument("--duration", type=int, help="seconds (default: 300, or until 30 after the scenario's fault)")
     parser.add_argument("--interval", type=int, default=30, help="seconds per row")
     parser.add_argument("--node-cpus", default="0-10")
     parser.add_argument("--proxy-cpus", default="11")
@@ -54,13 +91,33 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--output-directory", type=Path, help="keeps the result, samples and logs (default: a temporary one)")
     parser.add_argument("bench_arguments", nargs="*")
     arguments = parser.parse_args()
+    arguments.events = []
+    if arguments.scenario:
+        add_scenario(arguments, SCENARIOS[arguments.scenario])
+    elif arguments.fault_seconds is not None or arguments.fault_target:
+        parser.error("--fault-seconds and --fault-target require --scenario")
+    arguments.churn = arguments.churn or "3m"
+    arguments.duration = 300 if arguments.duration is None else arguments.duration
     if min(arguments.clients, arguments.duration, arguments.interval) < 1:
         parser.error("--clients, --duration and --interval must be at least 1")
+    if arguments.events and not FAULT_START_SECOND < arguments.events[-1].second < arguments.duration:
+        parser.error(f"the fault starts at second {FAULT_START_SECOND}: --fault-seconds must be at least 1, and end it before --duration")
     if os.geteuid() != 0:
         parser.error("mounting requires root")
     arguments.rate = arguments.rate or round(arguments.clients * PEAK_RATE_PER_MOUNT)
     arguments.kivo = arguments.kivo.resolve()
     return arguments
+
+
+def add_scenario(arguments: argparse.Namespace, scenario: Scenario) -> None:
+    """Sets the events of arguments, and the defaults that scenario changes."""
+    fault_seconds = scenario.fault_seconds if arguments.fault_seconds is None else arguments.fault_seconds
+    end_second, target = FAULT_START_SECOND + fault_seconds, arguments.fault_target or scenario.target
+    arguments.events = [Event(FAULT_START_SECOND, scenario.start_action, target), Event(end_second, scenario.end_action, target)]
+    arguments.duration = end_second + 3 * RECOVERY_SECONDS if arguments.duration is None else arguments.duration
+    arguments.churn = arguments.churn or "0"
+    surge_arguments = [f"--surge-start={FAULT_START_SECOND}s", f"--surge-duration={fault_seconds}s"] if scenario.start_action in SURGE_ACTIONS else []
+    arguments.bench_arguments = [*scenario.bench_arguments, *surge_arguments, *arguments.bench_arguments]
 
 
 def read_node_metrics(address: str) -> dict[str, float]:
@@ -147,10 +204,24 @@ def compute_costs(before: Totals, after: Totals, rate: float) -> dict[str, str]:
     }
 
 
-def measure_costs(arguments: argparse.Namespace, sampler: Sampler) -> list[Totals]:
+def set_affinity(pid: int, cpus: str) -> None:
+    subprocess.check_output(["taskset", "-apc", cpus, str(pid)])
+
+
+def inject_faults(arguments: argparse.Namespace, cluster_directory: Path, controller_pid: int, start_time: float) -> None:
+    for event in arguments.events:
+        if event.action in SURGE_ACTIONS:
+            continue
+        time.sleep(max(0, start_time + event.second - time.monotonic()))
+        # The nodes that the proxy's process starts inherit its affinity.
+        set_affinity(controller_pid, arguments.node_cpus if event.action == "start" else arguments.proxy_cpus)
+        subprocess.check_output([arguments.kivo, "dev", "fault", "--dir", cluster_directory, event.action, event.target])
+        set_affinity(controller_pid, arguments.proxy_cpus)
+
+
+def measure_costs(arguments: argparse.Namespace, sampler: Sampler, start_time: float) -> list[Totals]:
     """Prints one row per interval, and returns the samples."""
     samples = [sampler.take_sample()]
-    start_time = time.monotonic()
     for second in range(1, arguments.duration + 1):
         time.sleep(max(0, start_time + second - time.monotonic()))
         if second % arguments.interval == 0 or second == arguments.duration:
@@ -164,9 +235,9 @@ def measure_costs(arguments: argparse.Namespace, sampler: Sampler) -> list[Total
     return samples
 
 
-def format_by_region(rows: list[dict[str, Any]], field: str) -> str:
-    """Returns each region's median of field."""
-    return "/".join(f"{statistics.median([row[field] for row in rows if row['region'] == region] or [0]):.0f}" for region in REGIONS)
+def format_by_region(rows: list[dict[str, Any]], field: str, aggregate: Callable[[list[float]], float] = statistics.median) -> str:
+    """Returns each region's aggregate of field."""
+    return "/".join(f"{aggregate([row[field] for row in rows if row['region'] == region] or [0]):.0f}" for region in REGIONS)
 
 
 def format_latencies(rows: list[dict[str, Any]], seconds: float) -> str:
@@ -181,6 +252,32 @@ def print_timeline(result: dict[str, Any], interval: int) -> None:
             end = min(start + interval, result["duration_seconds"])
             rows = [row for row in result["timeline"] if row["operation"] == operation and start <= row["second"] < end]
             print(f"{operation:12} {end:4.0f} size {compute_mean_size(rows):6.0f} {format_latencies(rows, end - start)}")
+
+
+def write_timeline(result: dict[str, Any], path: Path) -> None:
+    with path.open("w", newline="") as timeline_file:
+        writer = csv.DictWriter(timeline_file, ("second", "operation", "region", "count", "p50_ms", "p99_ms", "max_ms"), extrasaction="ignore")
+        writer.writeheader()
+        writer.writerows(result["timeline"])
+
+
+def list_phases(events: list[Event], duration: int) -> list[tuple[str, range]]:
+    """Returns the name and seconds of each phase. The second before an event counts with it, because its last calls meet the event."""
+    phases = [("before", range(events[0].second - 1))]
+    for event, end_second in zip(events, [*(later.second - 1 for later in events[1:]), duration]):
+        recovery_second = min(event.second + RECOVERY_SECONDS, end_second)
+        phases += [(event.action, range(event.second - 1, recovery_second)), ("  later", range(recovery_second, end_second))]
+    return [(name, seconds) for name, seconds in phases if seconds]
+
+
+def print_phases(result: dict[str, Any], events: list[Event]) -> None:
+    print("\nby the second in which calls were due: the median and the highest p99 of a second, and the slowest call")
+    for operation in sorted({row["operation"] for row in result["timeline"]} & {"all", "save"}):
+        for name, seconds in list_phases(events, int(result["duration_seconds"])):
+            rows = [row for row in result["timeline"] if row["operation"] == operation and row["second"] in seconds]
+            print(f"{operation:4} {name:9} {seconds.start:3}-{seconds.stop:<3} {format_by_region(rows, 'p99_ms'):14}",
+                  f"{format_by_region(rows, 'p99_ms', max):14} {format_by_region(rows, 'max_ms', max)}")
+    print("errors by region:", result.get("error_count_by_region", "none"))
 
 
 def compute_mean_size(rows: list[dict[str, Any]]) -> float:
@@ -210,7 +307,7 @@ def start_cluster(arguments: argparse.Namespace, cluster_directory: Path) -> Any
     if b"--direct-in-region" in subprocess.check_output([*command, "--help"]):  # Earlier releases lack it.
         command.append("--direct-in-region")
     layout = json.loads(subprocess.check_output(["taskset", "-c", arguments.node_cpus, *command]))
-    subprocess.check_output(["taskset", "-apc", arguments.proxy_cpus, str(layout["controller_pid"])])
+    set_affinity(layout["controller_pid"], arguments.proxy_cpus)
     return layout
 
 
@@ -241,7 +338,11 @@ def run_benchmark(arguments: argparse.Namespace, output_directory: Path) -> int:
             time.sleep(0.1)
         time.sleep(arguments.warmup)
         sampler = Sampler([node["http_address"] for node in layout["nodes"]], [layout["controller_pid"], bench.pid])
-        samples = measure_costs(arguments, sampler)
+        start_time = time.monotonic()
+        with ThreadPoolExecutor() as executor:
+            faults = executor.submit(inject_faults, arguments, output_directory / "data/cluster", layout["controller_pid"], start_time)
+            samples = measure_costs(arguments, sampler, start_time)
+            faults.result()
         bench.wait()
     finally:
         bench.terminate()
@@ -250,8 +351,11 @@ def run_benchmark(arguments: argparse.Namespace, output_directory: Path) -> int:
     if result_path.stat().st_size == 0:
         sys.exit(f"kivo bench printed no result:\n{log_path.read_text(errors='replace')[-1500:]}")
     result = json.loads(result_path.read_text())
+    write_timeline(result, output_directory / "timeline.csv")
     print_timeline(result, arguments.interval)
-    print_summary(result, compute_costs(samples[0], samples[-1], arguments.rate))
+    print_summary(result, compute_costs(samples[0], samples[-1], result["offered_requests_per_second"] / len(REGIONS)))
+    if arguments.events:
+        print_phases(result, arguments.events)
     return bench.returncode
 
 

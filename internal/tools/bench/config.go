@@ -33,6 +33,13 @@ type Target struct {
 	ConfigPath string
 }
 
+// Surge is a period of the measurement in which the rate is multiplied by Factor.
+type Surge struct {
+	// Start is counted from the end of the warm-up.
+	Start, Duration time.Duration
+	Factor          float64
+}
+
 // Config describes the part of a run that one host performs.
 type Config struct {
 	Workload string
@@ -40,7 +47,8 @@ type Config struct {
 	// RunID names the run's directory, and is the same on all hosts. Host is not.
 	RunID, Host string
 	// Rate is the number of requests per second from each region of Targets.
-	Rate float64
+	Rate  float64
+	Surge Surge
 	// ClientCount clients share the rate of each region. Through the Go API each has its own session.
 	ClientCount int
 	// ProcessCount processes share the clients of each region.
@@ -96,6 +104,10 @@ func (c *Config) Validate() error {
 	require(isKnown, "unknown workload %q: expected %s", c.Workload, strings.Join(ListWorkloads(), ", "))
 	require(len(c.Targets) > 0, "no mount or client configuration to run on")
 	require(c.Rate > 0 && c.Rate <= MaxRate, "rate is %v: expected more than 0 and at most %d", c.Rate, MaxRate)
+	require(min(c.Surge.Start, c.Surge.Duration) >= 0 && (c.Surge.Duration == 0 || c.Surge.Start <= c.Duration-c.Surge.Duration),
+		"the surge lasts %v from %v: expected a period within the duration, %v", c.Surge.Duration, c.Surge.Start, c.Duration)
+	require(c.Surge.Duration == 0 || c.Surge.Factor >= 1 && c.Surge.Factor*c.Rate <= MaxRate,
+		"surge factor is %v: expected at least 1, and a rate of at most %d", c.Surge.Factor, MaxRate)
 	require(c.ClientCount > 0 && c.ClientCount <= MaxClientCount, "%d clients: expected 1 to %d", c.ClientCount, MaxClientCount)
 	require(c.ProcessCount > 0 && c.ProcessCount <= c.ClientCount, "%d processes: expected 1 to the client count, %d", c.ProcessCount, c.ClientCount)
 	require(c.Concurrency > 0 && c.Concurrency <= MaxConcurrency, "concurrency is %d: expected 1 to %d", c.Concurrency, MaxConcurrency)
@@ -118,6 +130,19 @@ func (c *Config) Validate() error {
 		require(slices.Contains(c.Network.listRegions(), target.Region), "region %q has no round-trip time; known regions are %v", target.Region, c.Network.listRegions())
 	}
 	return errors.Join(errs...)
+}
+
+// getRateFactor returns the multiple of Rate that is offered at elapsed, which is counted from the start of the warm-up.
+func (c *Config) getRateFactor(elapsed time.Duration) float64 {
+	if offset := elapsed - c.Warmup - c.Surge.Start; offset >= 0 && offset < c.Surge.Duration {
+		return c.Surge.Factor
+	}
+	return 1
+}
+
+// getMeanRate returns the requests per second from each region over the whole measurement.
+func (c *Config) getMeanRate() float64 {
+	return c.Rate * (1 + (c.Surge.Factor-1)*c.Surge.Duration.Seconds()/c.Duration.Seconds())
 }
 
 // groupTargets returns the targets of each region, ordered by region.

@@ -104,7 +104,8 @@ func (c *loadClient) newArrivalSource() func() *request {
 	return func() *request {
 		for {
 			sequence++
-			if due = due.Add(time.Duration(drawInterval() / rate * float64(time.Second))); !due.Before(window.End) {
+			currentRate := rate * c.config.getRateFactor(due.Sub(window.RunStart))
+			if due = due.Add(time.Duration(drawInterval() / currentRate * float64(time.Second))); !due.Before(window.End) {
 				return nil
 			}
 			if c.config.Rotation == 0 || regions[int(due.Sub(window.RunStart)/c.config.Rotation)%len(regions)] == c.target.Region {

@@ -20,6 +20,8 @@ const (
 	maxFailureSample = 10
 	// wholeRun is the Series.Second of the totals.
 	wholeRun = -1
+	// allOperations is the Series.Operation of the rows of the timeline that cover every operation.
+	allOperations = "all"
 )
 
 // Series holds the latencies of one operation from one region.
@@ -40,6 +42,12 @@ type Series struct {
 	Histogram string `json:"histogram"`
 
 	latencies *hdrhistogram.Histogram
+}
+
+func (s *Series) addSample(measured sample) {
+	s.Count++
+	s.ByteCount += measured.ByteCount
+	_ = s.latencies.RecordValue(min(measured.Latency, maxLatency).Microseconds()) // The value is in range.
 }
 
 type seriesKey struct {
@@ -74,7 +82,7 @@ type Result struct {
 	WrongAnswerCount  int       `json:"wrong_answer_count"`
 	Failures          []string  `json:"first_failures,omitempty"`
 	Totals            []*Series `json:"operations"`
-	// Timeline holds the workload's main operation and spoolOperations per second.
+	// Timeline holds the workload's main operation, spoolOperations and allOperations per second.
 	Timeline []*Series `json:"timeline"`
 
 	series map[seriesKey]*Series
@@ -90,7 +98,7 @@ func newEmptyResult() *Result {
 func newResult(config *Config) *Result {
 	result, regionCount := newEmptyResult(), len(config.groupTargets())
 	result.Workload, result.RunID, result.DurationSeconds = config.Workload, config.RunID, config.Duration.Seconds()
-	result.OfferedRate, result.ClientCount = config.Rate*float64(regionCount), config.ClientCount*regionCount
+	result.OfferedRate, result.ClientCount = config.getMeanRate()*float64(regionCount), config.ClientCount*regionCount
 	return result
 }
 
@@ -135,20 +143,20 @@ func (r *Result) addBatch(config *Config, region string, received batch) {
 			continue
 		}
 		name := string(measured.Operation)
+		second := int(due / time.Second)
+		r.getSeries(seriesKey{allOperations, region, second}).addSample(measured)
 		keys := []seriesKey{{name, region, wholeRun}}
 		if measured.Operation == workloads[config.Workload].headline || slices.Contains(spoolOperations, measured.Operation) {
-			keys = append(keys, seriesKey{name, region, int(due / time.Second)})
+			keys = append(keys, seriesKey{name, region, second})
 		}
 		if minimum.isCreate && measured.ByteCount <= smallFileSize {
 			keys = append(keys, seriesKey{name + smallFileSuffix, region, wholeRun})
 		}
 		for _, key := range keys {
 			series := r.getSeries(key)
-			if series.Count++; series.Count == 1 {
+			if series.addSample(measured); series.Count == 1 {
 				series.FloorMilliseconds = minimum.compute(config, region).Seconds() * 1000
 			}
-			series.ByteCount += measured.ByteCount
-			_ = series.latencies.RecordValue(min(measured.Latency, maxLatency).Microseconds()) // The value is in range.
 		}
 	}
 }
