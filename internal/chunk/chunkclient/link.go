@@ -43,8 +43,8 @@ type connections struct {
 // link detects the failure of one node. A slow call proves nothing, because the
 // node may be waiting for a disk or a peer, so the node is probed on another
 // connection. One failed probe cancels all calls to the node, and later calls
-// skip it until a probe succeeds. A node that answers slowly is used only if
-// no other is left. An idle link to a prompt node sends nothing.
+// skip it until a probe succeeds. A node that answers slowly, or is on probation,
+// is used only if no other is left. An idle link to a prompt node sends nothing.
 type link struct {
 	connections
 	callCount int
@@ -55,14 +55,15 @@ type link struct {
 	slowProbeDuration time.Duration
 	// slowUntil is zero unless the node is slow. The first probe after that time clears it.
 	slowUntil   time.Time
+	probation   probation
 	isMonitored bool
 	wakeSignal  chan struct{}
 }
 
-// isImpairedLocked reports whether node is down or slow.
+// isImpairedLocked reports whether node is down, slow or on probation.
 func (client *Client) isImpairedLocked(node volume.NodeID) bool {
 	link := client.mu.links[node]
-	return link != nil && (link.ctx.Err() != nil || !link.slowUntil.IsZero())
+	return link != nil && (link.ctx.Err() != nil || !link.slowUntil.IsZero() || link.probation.isActive())
 }
 
 func (client *Client) getProbeTimeout(node volume.NodeID) time.Duration {
@@ -150,7 +151,7 @@ func (client *Client) endCall(link *link, err error) {
 	}
 }
 
-// monitorLink runs while the node has calls, or is down or slow.
+// monitorLink runs while the node has calls, or is impaired.
 func (client *Client) monitorLink(node volume.NodeID, link *link) {
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
@@ -191,6 +192,9 @@ func (client *Client) probeLink(node volume.NodeID, link *link) {
 	} else if !link.slowUntil.IsZero() && time.Now().After(link.slowUntil) {
 		link.slowUntil, client.mu.health.choices = time.Time{}, groupChoices{}
 	}
+	if err == nil && link.probation.recordProbe(duration, time.Now()) {
+		client.mu.health.choices = groupChoices{}
+	}
 	// A congested path can lose the probe and still deliver results.
 	if recent := time.Now().Add(-probeTimeout / 2); errors.Is(err, errProbeTimeout) && (link.uploads.HasResultSince(recent) || link.reads.HasResultSince(recent)) {
 		return
@@ -205,6 +209,9 @@ func (client *Client) probeLink(node volume.NodeID, link *link) {
 	case wasDown:
 		client.config.Logger.Info("chunk store answers again", "node", node)
 		client.openLinkLocked(node, link)
+		if client.isLocal(clustermap.GetNode(client.config.ClusterMap(), node)) {
+			link.probation = startProbation(time.Now())
+		}
 	default:
 		client.config.Logger.Warn("chunk store does not answer", "node", node, "error", err)
 		link.cancel()

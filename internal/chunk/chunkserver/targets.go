@@ -26,6 +26,19 @@ const (
 	pacingInterval = 10 * time.Millisecond
 )
 
+// checkStartup refuses an upload to group while the store's first handshakes are under way, so that the client uses another region at once.
+// The upload would wait for the control log and for new connections, and fail when a handshake replaces a link.
+func (transfers *transferHandler) checkStartup(group chunk.GroupID) error {
+	if time.Since(transfers.startTime) >= peerGrace {
+		return nil
+	}
+	current, err := transfers.view.getReadiness(group)
+	if err == nil && !current.canAcknowledge {
+		return fmt.Errorf("%w: node %d is starting, and has not completed the handshake with the peers of group %d", chunk.ErrUnavailable, transfers.config.Node, group)
+	}
+	return err
+}
+
 // waitForPeers slows medium and bulk uploads to the pace of the third copy. Otherwise an overload
 // would leave it to repair, whose backlog would grow without bound. A small upload never waits.
 func (transfers *transferHandler) waitForPeers(ctx context.Context, reference chunk.Reference) error {

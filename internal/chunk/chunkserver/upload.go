@@ -119,6 +119,9 @@ func (uploader *uploader) authorize(ctx context.Context, token *metapb.SessionTo
 // startUpload sends a client's chunk to the group's nodes, and has a quorum answer it.
 func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
 	transfers, reference := uploader.transfers, incoming.Reference
+	if err := transfers.checkStartup(reference.Group); err != nil {
+		return err
+	}
 	if err := uploader.authorize(ctx, incoming.Header.Token, reference.ID); err != nil {
 		return err
 	}
