@@ -1372,6 +1372,8 @@ type Progress struct {
 	BlockedIndexes []uint64 `protobuf:"varint,8,rep,packed,name=blocked_indexes,json=blockedIndexes,proto3" json:"blocked_indexes,omitempty"`
 	// The same for write leases. Only grants of write leases wait for these entries. Index 0 means all entries.
 	WriteBlockedIndexes []uint64 `protobuf:"varint,9,rep,packed,name=write_blocked_indexes,json=writeBlockedIndexes,proto3" json:"write_blocked_indexes,omitempty"`
+	// The replica acts as the owner for an active region, whose failback would wait for an unresponsive client. Apply ignores it.
+	DefersFailback bool `protobuf:"varint,10,opt,name=defers_failback,json=defersFailback,proto3" json:"defers_failback,omitempty"`
 	// Writes whose irrevocable confirmation is on its way to the log.
 	IrrevocableWrites *WriteList `protobuf:"bytes,15,opt,name=irrevocable_writes,json=irrevocableWrites,proto3" json:"irrevocable_writes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1469,6 +1471,13 @@ func (x *Progress) GetWriteBlockedIndexes() []uint64 {
 		return x.WriteBlockedIndexes
 	}
 	return nil
+}
+
+func (x *Progress) GetDefersFailback() bool {
+	if x != nil {
+		return x.DefersFailback
+	}
+	return false
 }
 
 func (x *Progress) GetIrrevocableWrites() *WriteList {
@@ -2769,7 +2778,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12last_renewal_index\x18\x04 \x01(\x04R\x10lastRenewalIndex\x12!\n" +
 	"\facting_owner\x18\x05 \x01(\rR\vactingOwner\x122\n" +
-	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\x89\x03\n" +
+	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xb2\x03\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1e\n" +
@@ -2781,7 +2790,9 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\fbarrier_term\x18\x06 \x01(\x04R\vbarrierTerm\x12#\n" +
 	"\rbarrier_index\x18\a \x01(\x04R\fbarrierIndex\x12'\n" +
 	"\x0fblocked_indexes\x18\b \x03(\x04R\x0eblockedIndexes\x122\n" +
-	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\x12C\n" +
+	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\x12'\n" +
+	"\x0fdefers_failback\x18\n" +
+	" \x01(\bR\x0edefersFailback\x12C\n" +
 	"\x12irrevocable_writes\x18\x0f \x01(\v2\x14.kivo.meta.WriteListR\x11irrevocableWritesJ\x04\b\x0e\x10\x0f\"E\n" +
 	"\tWriteList\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x12\x1c\n" +

@@ -524,6 +524,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.AppliedIndex = m.AppliedIndex
 	r.BarrierTerm = m.BarrierTerm
 	r.BarrierIndex = m.BarrierIndex
+	r.DefersFailback = m.DefersFailback
 	r.IrrevocableWrites = m.IrrevocableWrites.CloneVT()
 	if rhs := m.BlockedIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -2311,6 +2312,16 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.DefersFailback {
+		i--
+		if m.DefersFailback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.WriteBlockedIndexes) > 0 {
 		var pksize2 int
 		for _, num := range m.WriteBlockedIndexes {
@@ -4090,6 +4101,9 @@ func (m *Progress) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.DefersFailback {
+		n += 2
 	}
 	if m.IrrevocableWrites != nil {
 		l = m.IrrevocableWrites.SizeVT()
@@ -7436,6 +7450,26 @@ func (m *Progress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WriteBlockedIndexes", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersFailback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersFailback = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IrrevocableWrites", wireType)
