@@ -66,6 +66,8 @@ type testNode struct {
 	hasGarbage  atomic.Bool
 	diskVerdict atomic.Uint32 // A DiskVerdict.
 	stop        func()        // nil while the node is stopped.
+	// authorizationDelay stands for the wait of a starting node for the control log.
+	authorizationDelay time.Duration
 }
 
 // runCluster calls test in virtual time, with all groups on the first node of each region.
@@ -142,6 +144,7 @@ func (node *testNode) start() {
 			return isGarbage, nil
 		},
 		Authorize: func(_ context.Context, token *metapb.SessionToken) error {
+			time.Sleep(node.authorizationDelay)
 			if string(token.Secret) != testSecret {
 				return chunk.ErrUnauthorized
 			}
