@@ -61,6 +61,7 @@ func (replica *Replica) Advance(now time.Time) {
 		replica.expireWriteLeases(now)
 		replica.yieldDelegations(now)
 		replica.expirePeers(now)
+		replica.updateFailbackDeferral(now)
 		replica.sendProposals(replica.proposals.resendLost(now)...)
 	}
 	if due&triggerRegionLease != 0 {

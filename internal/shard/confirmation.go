@@ -85,5 +85,6 @@ func (replica *Replica) getProgress() *metapb.Progress {
 		BlockedIndexes: replica.subleases.GetBlockedIndexes(),
 
 		WriteBlockedIndexes: replica.getWriteBlockedIndexes(),
+		DefersFailback:      replica.progress.defersFailback,
 	}
 }

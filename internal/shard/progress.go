@@ -51,6 +51,8 @@ type progressExchange struct {
 	isChanged, isAwaited bool
 	// awaitedIndex is the last entry on whose account another region may wait for this one's recalls.
 	awaitedIndex uint64
+	// defersFailback is that of the next report.
+	defersFailback bool
 }
 
 func (state *progressExchange) markChanged() { state.isChanged = true }

@@ -18,6 +18,8 @@ const (
 	maxJoinLag = time.Second
 	// failbackDelay is the time for which a region holds its lease before its subtrees return to it.
 	failbackDelay = 5 * time.Second
+	// maxFailbackDelay replaces it while the failback would be slow, so that clients which keep failing cannot prevent it.
+	maxFailbackDelay = 30 * time.Second
 	// maxRenewalDelay is the age of the last renewal up to which a failback goes first. Two more commits that slow end within the term.
 	maxRenewalDelay = volume.LeaseTerm / 4
 	// stallThreshold is the age of the last renewal at which clients are directed to another region.
@@ -60,6 +62,8 @@ type regionLease struct {
 	healthyTime time.Time
 	// caughtUpTime is a time such that the replica has applied every entry committed before it.
 	caughtUpTime time.Time
+	// isFailbackSlow is an input of startStep.
+	isFailbackSlow bool
 	// step is in flight since stepTime. There is one at a time, so a replica that cannot apply expires.
 	step     leaseStep
 	stepTime time.Time
@@ -140,7 +144,11 @@ func (timers *regionLease) isFailbackDue(regions *ownership.Regions, now time.Ti
 	region := timers.self.region
 	// In a new shard the first region to join acts for the others, which have not failed.
 	isFirstGeneration := regions.Get(region).Generation == 1
-	return regions.GetOwner(region) != region && timers.isHeld(regions, now) && (isFirstGeneration || now.Sub(timers.healthyTime) >= failbackDelay)
+	delay := failbackDelay
+	if timers.isFailbackSlow {
+		delay = maxFailbackDelay
+	}
+	return regions.GetOwner(region) != region && timers.isHeld(regions, now) && (isFirstGeneration || now.Sub(timers.healthyTime) >= delay)
 }
 
 // observeTerm notes that the first entry of a term has applied.

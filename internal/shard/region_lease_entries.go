@@ -31,6 +31,7 @@ func (replica *Replica) maintainRegionLease(now time.Time) {
 		// The replica is about to lose its log or delays others, so it cannot wait for its subleases to run out.
 		replica.subleases.RecallAll(lease.Cause{}, now)
 	}
+	replica.regionLease.isFailbackSlow = replica.isFailbackSlow()
 	step := replica.regionLease.startStep(replica.state.Regions, replica.getService(now), now)
 	if step == stepNone {
 		return

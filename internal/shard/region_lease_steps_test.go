@@ -112,3 +112,27 @@ func TestRegionLeaseExpiresOverdueGenerations(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowFailbackIsDeferredForABoundedTime(t *testing.T) {
+	own, now, store := testIdentity.region, testStartTime, kv.NewMemory()
+	regions := ownership.LoadRegions(store)
+	regions.Join(store, 0, 0, 1, 1)
+	regions.Join(store, own, 0, 1, 2)
+	require.True(t, regions.Expire(store, own, 2, 0))
+	require.True(t, regions.Join(store, own, 1, testIdentity.incarnation, 3))
+	for _, test := range []struct {
+		healthyDuration time.Duration
+		isSlow          bool
+		expected        leaseStep
+	}{
+		{failbackDelay - 1, false, stepNone},
+		{failbackDelay, false, stepFailback},
+		{maxFailbackDelay - 1, true, stepNone},
+		{maxFailbackDelay, true, stepFailback},
+	} {
+		timers := regionLease{
+			self: testIdentity, lastSendTime: now, end: now.Add(volume.LeaseTerm), healthyTime: now.Add(-test.healthyDuration), isFailbackSlow: test.isSlow,
+		}
+		require.Equal(t, test.expected, timers.startStep(regions, serviceActive, now), "%+v", test)
+	}
+}
