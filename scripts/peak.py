@@ -256,7 +256,8 @@ def print_timeline(result: dict[str, Any], interval: int) -> None:
 
 def write_timeline(result: dict[str, Any], path: Path) -> None:
     with path.open("w", newline="") as timeline_file:
-        writer = csv.DictWriter(timeline_file, ("second", "operation", "region", "count", "p50_ms", "p99_ms", "max_ms"), extrasaction="ignore")
+        fields = ("second", "operation", "region", "count", "completed_count", "p50_ms", "p99_ms", "max_ms")
+        writer = csv.DictWriter(timeline_file, fields, extrasaction="ignore")
         writer.writeheader()
         writer.writerows(result["timeline"])
 
@@ -271,13 +272,17 @@ def list_phases(events: list[Event], duration: int) -> list[tuple[str, range]]:
 
 
 def print_phases(result: dict[str, Any], events: list[Event]) -> None:
-    print("\nby the second in which calls were due: the median and the highest p99 of a second, and the slowest call")
-    for operation in sorted({row["operation"] for row in result["timeline"]} & {"all", "save"}):
-        for name, seconds in list_phases(events, int(result["duration_seconds"])):
-            rows = [row for row in result["timeline"] if row["operation"] == operation and row["second"] in seconds]
-            print(f"{operation:4} {name:9} {seconds.start:3}-{seconds.stop:<3} {format_by_region(rows, 'p99_ms'):14}",
-                  f"{format_by_region(rows, 'p99_ms', max):14} {format_by_region(rows, 'max_ms', max)}")
-    print("errors by region:", result.get("error_count_by_region", "none"))
+    print("\nper phase: operations completed per second; then, by the second in which they were due, failed operations,",
+          "the median and the highest save p99 of a second, and the slowest operation")
+    for name, seconds in list_phases(events, int(result["duration_seconds"])):
+        rows = collections.defaultdict(list)
+        for row in result["timeline"]:
+            if row["second"] in seconds:
+                rows[row["operation"]].append(row)
+        goodput = sum(row.get("completed_count", 0) for row in rows["all"]) / len(seconds)
+        print(f"{name:9} {seconds.start:3}-{seconds.stop:<3} {goodput:6.0f} {format_by_region(rows['failed'], 'count', sum):10}",
+              f"{format_by_region(rows['save'], 'p99_ms'):14} {format_by_region(rows['save'], 'p99_ms', max):14}",
+              format_by_region(rows["all"], "max_ms", max))
 
 
 def compute_mean_size(rows: list[dict[str, Any]]) -> float:
@@ -365,7 +370,7 @@ def main() -> int:
         output_directory = (arguments.output_directory or Path(temporary_directory)).resolve()
         data_directory = output_directory / "data"
         data_directory.mkdir(parents=True, exist_ok=True)
-        subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=28g", "tmpfs", data_directory])
+        subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=60%", "tmpfs", data_directory])
         try:
             return run_benchmark(arguments, output_directory)
         finally:

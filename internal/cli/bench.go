@@ -89,6 +89,7 @@ The latency cases have one client per region by default, and evenly spaced reque
 	flags.IntVar(&options.DirectoryCount, "directories", 0, "directories of each client in save (default 8), or of each published tree (default 9)")
 	flags.IntVar(&options.ProcessCount, "processes", 1, "processes that share each region's clients")
 	flags.IntVar(&options.Concurrency, "concurrency", 256, "limit of requests in progress per client")
+	flags.IntVar(&options.SpoolConcurrency, "spool-concurrency", 0, "separate limit for the publisher's uploads and consumers (default: they share --concurrency)")
 	flags.DurationVar(&options.Warmup, "warmup", 5*time.Second, "unmeasured time before the measurement")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time")
 	flags.Var(&options.fileSize, "size", "size of every saved file (default: the workload's)")

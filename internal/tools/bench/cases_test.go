@@ -47,7 +47,7 @@ func TestSavesAlternateBetweenTheDirectoriesOfAClient(t *testing.T) {
 func TestPacedRequestsAreEvenlySpaced(t *testing.T) {
 	config, start := newTestConfig(t, "shared-lock"), time.Now().Add(time.Hour)
 	config.Rate, config.ClientCount = 10, 1
-	drawArrival := (&loadClient{config: config, window: window{start, start.Add(time.Minute)}}).newArrivalSource()
+	drawArrival := (&loadClient{config: config, window: window{start, start.Add(time.Minute)}}).newArrivalSource(start, false)
 	count := 0
 	for previous, next := start, drawArrival(); next != nil; previous, next = next.due, drawArrival() {
 		require.InDelta(t, 100*time.Millisecond, next.due.Sub(previous), float64(25*time.Millisecond))

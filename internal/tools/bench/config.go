@@ -54,7 +54,9 @@ type Config struct {
 	// ProcessCount processes share the clients of each region.
 	ProcessCount int
 	// Concurrency bounds the requests in progress per client. Further requests wait, and the wait is measured.
-	Concurrency      int
+	Concurrency int
+	// SpoolConcurrency, unless 0, gives the publisher's uploads and consumers that many workers of their own, so no other request waits for a worker behind them.
+	SpoolConcurrency int
 	Warmup, Duration time.Duration
 	// GetStartTime, if set, is called once this host's clients are ready. It returns when the warm-up begins on all hosts.
 	GetStartTime func() (time.Time, error)
@@ -111,6 +113,7 @@ func (c *Config) Validate() error {
 	require(c.ClientCount > 0 && c.ClientCount <= MaxClientCount, "%d clients: expected 1 to %d", c.ClientCount, MaxClientCount)
 	require(c.ProcessCount > 0 && c.ProcessCount <= c.ClientCount, "%d processes: expected 1 to the client count, %d", c.ProcessCount, c.ClientCount)
 	require(c.Concurrency > 0 && c.Concurrency <= MaxConcurrency, "concurrency is %d: expected 1 to %d", c.Concurrency, MaxConcurrency)
+	require(c.SpoolConcurrency >= 0 && c.SpoolConcurrency <= MaxConcurrency, "spool concurrency is %d: expected 0 to %d", c.SpoolConcurrency, MaxConcurrency)
 	require(c.Duration > 0, "duration is %v: expected more than 0", c.Duration)
 	require(min(c.Warmup, c.Rotation, c.Lifetime) >= 0, "warm-up, rotation and lifetime must not be negative")
 	require(c.FileSize >= 0 && c.FileSize <= MaxFileSize, "file size is %d: expected at most %d", c.FileSize, MaxFileSize)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 )
 
 // drainTimeout is how long after the end of the run a request that was due may still start.
@@ -42,7 +43,6 @@ type loadClient struct {
 	lockedFiles     []file
 
 	window window
-	pool   workerPool
 }
 
 func newLoadClient(ctx context.Context, config *Config, name string, target Target, reporter *reporter, images *imageList) (*loadClient, error) {
@@ -77,16 +77,27 @@ func (c *loadClient) getPath(name string) string { return "bench/" + c.config.Ru
 // offerLoad issues requests, waits for them, and keeps the client's locks until stopped is closed.
 func (c *loadClient) offerLoad(ctx context.Context, window window, threads *threadPolicy, stopped <-chan struct{}) error {
 	c.window = window
-	c.pool.maxWorkerCount, c.pool.drawArrival = c.config.Concurrency, c.newArrivalSource()
-	c.pool.newTimer = func() (arrivalTimer, error) { return threads.newTimer(ctx) }
-	err := c.pool.run(ctx)
+	var pools errgroup.Group
+	start := slices.MaxFunc([]time.Time{window.RunStart, time.Now()}, time.Time.Compare)
+	startPool := func(maxWorkerCount int, isSpoolPool bool) {
+		pool := &workerPool{
+			maxWorkerCount: maxWorkerCount, drawArrival: c.newArrivalSource(start, isSpoolPool),
+			newTimer: func() (arrivalTimer, error) { return threads.newTimer(ctx) },
+		}
+		pools.Go(func() error { return pool.run(ctx) })
+	}
+	if startPool(c.config.Concurrency, false); c.config.SpoolConcurrency > 0 {
+		startPool(c.config.SpoolConcurrency, true)
+	}
+	err := pools.Wait()
 	<-stopped
 	c.releaseHeldLocks()
 	return errors.Join(err, c.closeIdleFiles(), c.volume.Close())
 }
 
-// newArrivalSource returns a function that draws requests at their arrival times, and nil once the window has ended.
-func (c *loadClient) newArrivalSource() func() *request {
+// newArrivalSource returns a function that draws one pool's requests at their arrival times after start, and nil once the window has ended.
+// The sources of both pools draw the same sequence, so the requests do not depend on Config.SpoolConcurrency.
+func (c *loadClient) newArrivalSource(start time.Time, isSpoolPool bool) func() *request {
 	window := c.window
 	random := rand.New(rand.NewPCG(c.config.Seed, xxh3.HashString(c.name)))
 	rate := c.config.Rate / float64(c.config.ClientCount)
@@ -94,9 +105,9 @@ func (c *loadClient) newArrivalSource() func() *request {
 	if c.config.Rotation > 0 {
 		rate *= float64(len(regions))
 	}
-	due := slices.MaxFunc([]time.Time{window.RunStart, time.Now()}, time.Time.Compare)
+	due, mix := start, workloads[c.config.Workload]
 	drawInterval := random.ExpFloat64
-	if workloads[c.config.Workload].isPaced {
+	if mix.isPaced {
 		// The variation keeps the regions from staying in phase.
 		drawInterval = func() float64 { return 0.75 + random.Float64()/2 }
 	}
@@ -108,14 +119,17 @@ func (c *loadClient) newArrivalSource() func() *request {
 			if due = due.Add(time.Duration(drawInterval() / currentRate * float64(time.Second))); !due.Before(window.End) {
 				return nil
 			}
-			if c.config.Rotation == 0 || regions[int(due.Sub(window.RunStart)/c.config.Rotation)%len(regions)] == c.target.Region {
-				break
+			if c.config.Rotation > 0 && regions[int(due.Sub(window.RunStart)/c.config.Rotation)%len(regions)] != c.target.Region {
+				continue
+			}
+			seeds := [2]uint64{random.Uint64(), random.Uint64()}
+			if run, usesSpool := mix.chooseRequest(random); isSpoolPool == (usesSpool && c.config.SpoolConcurrency > 0) {
+				return &request{
+					loadClient: c, run: run, due: due, sequence: sequence, id: c.name + "-" + strconv.Itoa(sequence),
+					random: rand.New(rand.NewPCG(seeds[0], seeds[1])),
+				}
 			}
 		}
-		next := &request{loadClient: c, due: due, sequence: sequence, id: c.name + "-" + strconv.Itoa(sequence)}
-		next.random = rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
-		next.run = workloads[c.config.Workload].chooseRequest(random)
-		return next
 	}
 }
 
@@ -123,7 +137,9 @@ func (c *loadClient) newArrivalSource() func() *request {
 type request struct {
 	*loadClient
 	run func(*request)
-	id  string
+	// pool is set once a worker has taken the request.
+	pool *workerPool
+	id   string
 	// sequence counts the arrivals of the client.
 	sequence int
 	random   *rand.Rand
@@ -155,9 +171,9 @@ func (r *request) report(kind operation, byteCount int64, err error) bool {
 	end := time.Now()
 	if err != nil {
 		r.reporter.addFailure(fmt.Errorf("%s by %s: %w", kind, r.name, err))
-	} else {
-		r.reporter.addSample(sample{Operation: kind, Due: r.due.Sub(r.window.RunStart), Latency: end.Sub(r.due), ByteCount: byteCount})
+		kind, byteCount = failedOperation, 0
 	}
+	r.reporter.addSample(sample{Operation: kind, Due: r.due.Sub(r.window.RunStart), Latency: end.Sub(r.due), ByteCount: byteCount})
 	r.due = end
 	return err == nil
 }

@@ -33,9 +33,10 @@ var publisherWorkload = workload{
 	prepare:  preparePublisher,
 	requests: []weightedRequest{
 		{25, statCode}, {15, readCode}, {15, statMissing}, {25, readImage},
-		{8, renderImage}, {2, publishUpload}, {2.5, consumeUpload}, {3, updateSession}, {4.5, syncBlock},
+		{8, renderImage}, {3, updateSession}, {4.5, syncBlock},
 		{0.02, saveBulkFile},
 	},
+	spoolRequests: []weightedRequest{{2, publishUpload}, {2.5, consumeUpload}},
 }
 
 // drawRank draws a Zipf-distributed index below count.

@@ -20,8 +20,10 @@ const (
 	maxFailureSample = 10
 	// wholeRun is the Series.Second of the totals.
 	wholeRun = -1
-	// allOperations is the Series.Operation of the rows of the timeline that cover every operation.
+	// allOperations is the Series.Operation of the rows of the timeline that cover every successful operation.
 	allOperations = "all"
+	// failedOperation replaces the name of an operation that has failed. Only the timeline has it, and allOperations leaves it out.
+	failedOperation operation = "failed"
 )
 
 // Series holds the latencies of one operation from one region.
@@ -32,6 +34,8 @@ type Series struct {
 	Second    int   `json:"second"`
 	Count     int64 `json:"count"`
 	ByteCount int64 `json:"bytes"`
+	// CompletedCount is set for allOperations. It counts those that ended in Second, whenever they were due.
+	CompletedCount int64 `json:"completed_count,omitempty"`
 	// FloorMilliseconds is 0 for operations that need no other region.
 	FloorMilliseconds float64 `json:"floor_ms"`
 	P50Milliseconds   float64 `json:"p50_ms"`
@@ -82,7 +86,7 @@ type Result struct {
 	WrongAnswerCount  int       `json:"wrong_answer_count"`
 	Failures          []string  `json:"first_failures,omitempty"`
 	Totals            []*Series `json:"operations"`
-	// Timeline holds the workload's main operation, spoolOperations and allOperations per second.
+	// Timeline holds the workload's main operation, spoolOperations, allOperations and failedOperation per second.
 	Timeline []*Series `json:"timeline"`
 
 	series map[seriesKey]*Series
@@ -131,9 +135,10 @@ func (r *Result) addBatch(config *Config, region string, received batch) {
 	}
 	for _, measured := range received.Samples {
 		minimum, isMutation := floors[measured.Operation]
-		due := measured.Due - config.Warmup
-		if end := due + measured.Latency; end >= 0 && end < config.Duration {
+		due, isFailed := measured.Due-config.Warmup, measured.Operation == failedOperation
+		if end := due + measured.Latency; end >= 0 && end < config.Duration && !isFailed {
 			r.CompletedCount++
+			r.getSeries(seriesKey{allOperations, region, int(end / time.Second)}).CompletedCount++
 			if isMutation {
 				r.MutationCount++
 				r.WrittenByteCount += measured.ByteCount
@@ -144,6 +149,10 @@ func (r *Result) addBatch(config *Config, region string, received batch) {
 		}
 		name := string(measured.Operation)
 		second := int(due / time.Second)
+		if isFailed {
+			r.getSeries(seriesKey{name, region, second}).addSample(measured)
+			continue
+		}
 		r.getSeries(seriesKey{allOperations, region, second}).addSample(measured)
 		keys := []seriesKey{{name, region, wholeRun}}
 		if measured.Operation == workloads[config.Workload].headline || slices.Contains(spoolOperations, measured.Operation) {
@@ -254,6 +263,7 @@ func (r *Result) merge(part *Result) error {
 		series := r.getSeries(seriesKey{addition.Operation, addition.Region, addition.Second})
 		series.latencies.Merge(latencies)
 		series.Count += addition.Count
+		series.CompletedCount += addition.CompletedCount
 		series.ByteCount += addition.ByteCount
 		series.FloorMilliseconds = addition.FloorMilliseconds
 	}

@@ -49,6 +49,7 @@ func (p *workerPool) runWorker(ctx context.Context) error {
 		if next.isMissed = time.Since(next.window.End) > drainTimeout; next.isMissed {
 			next.reporter.addMissedRequest()
 		}
+		next.pool = p
 		next.run(next)
 	}
 	return nil

@@ -18,14 +18,14 @@ func (virtualTimer) Close() error                  { return nil }
 func runArrivals(t *testing.T, concurrency int, windowLength time.Duration, offsets []time.Duration, run func(*request)) batch {
 	start := time.Now()
 	client := &loadClient{reporter: &reporter{}, window: window{start, start.Add(windowLength)}}
-	client.pool.maxWorkerCount, client.pool.newTimer = concurrency, func() (arrivalTimer, error) { return virtualTimer{}, nil }
-	client.pool.drawArrival = func() (next *request) {
+	pool := &workerPool{maxWorkerCount: concurrency, newTimer: func() (arrivalTimer, error) { return virtualTimer{}, nil }}
+	pool.drawArrival = func() (next *request) {
 		if len(offsets) > 0 {
 			next, offsets = &request{loadClient: client, due: start.Add(offsets[0]), run: run}, offsets[1:]
 		}
 		return next
 	}
-	require.NoError(t, client.pool.run(t.Context()))
+	require.NoError(t, pool.run(t.Context()))
 	return client.reporter.takeBatch()
 }
 

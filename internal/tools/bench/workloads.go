@@ -83,7 +83,8 @@ type weightedRequest struct {
 type workload struct {
 	// headline is the operation whose latency is also reported per second.
 	headline operation
-	requests []weightedRequest
+	// The weights of both lists share one total. Only spoolRequests are subject to Config.SpoolConcurrency.
+	requests, spoolRequests []weightedRequest
 	// prepare creates the files that the requests of region expect.
 	prepare func(volume fileSystem, root, region string) error
 	// isPaced spaces the arrivals about evenly, instead of as a Poisson process.
@@ -118,18 +119,25 @@ var workloads = map[string]workload{
 	"published-link":     newDeploymentWorkload(deployment{isByLink: true}),
 }
 
-func (w workload) chooseRequest(random *rand.Rand) func(*request) {
-	total := 0.0
-	for _, candidate := range w.requests {
+func sumWeights(requests []weightedRequest) (total float64) {
+	for _, candidate := range requests {
 		total += candidate.weight
 	}
-	remaining := random.Float64() * total
-	for _, candidate := range w.requests {
+	return total
+}
+
+func (w workload) chooseRequest(random *rand.Rand) (run func(*request), usesSpool bool) {
+	otherWeight := sumWeights(w.requests)
+	candidates, remaining := w.requests, random.Float64()*(otherWeight+sumWeights(w.spoolRequests))
+	if usesSpool = len(w.spoolRequests) > 0 && remaining >= otherWeight; usesSpool {
+		candidates, remaining = w.spoolRequests, remaining-otherWeight
+	}
+	for _, candidate := range candidates {
 		if remaining -= candidate.weight; remaining < 0 {
-			return candidate.run
+			return candidate.run, usesSpool
 		}
 	}
-	return w.requests[0].run
+	return candidates[0].run, usesSpool
 }
 
 // drawFileSize draws from a log-normal distribution with a median of 10 KB and a p90 of 150 KB.
