@@ -19,8 +19,9 @@ PREVIOUS_RELEASE ?= bin/previous-release/kivo
 build:
 	$(BUILD) -ldflags='$(LDFLAGS)' -o bin/kivo ./cmd/kivo
 
+# The clusters of kivo verify have their availability checked, which needs two cores each. So that package runs after the others.
 test:
-	$(TEST) ./...
+	$(TEST) $$(go list ./... | grep -vx '.*/tools/verify'); status=$$?; $(TEST) ./internal/tools/verify && exit $$status
 
 # Runs SEEDS, one seed or a range, in the deterministic simulation. TRACE=1 prints the history of one seed.
 simulate:
