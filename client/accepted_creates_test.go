@@ -37,10 +37,9 @@ func (c *testClient) createBuffered(directory client.Inode, name string) *client
 	return handle
 }
 
-// runWithOwnedDirectory gives test a client in europe, which owns the path "directory", in a cluster that accepts uncommitted creates.
+// runWithOwnedDirectory gives test a client in europe, which owns the path "directory".
 func runWithOwnedDirectory(t *testing.T, test func(*testing.T, *testcluster.Cluster, *testClient, client.Inode)) {
-	t.Parallel()
-	testcluster.Run(t, testcluster.Options{AcceptsUncommittedCreates: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		europe := connectClient(t, cluster, "europe")
 		// A region owns its subtrees only after its failback.
 		time.Sleep(8 * time.Second)
@@ -197,19 +196,9 @@ func TestBufferedCreateSurvivesTheFailureOfItsReplica(t *testing.T) {
 
 func TestNoCreateIsAcceptedBeforeTheUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
-	options := testcluster.Options{SupportedVersion: volume.ClusterVersion3, AcceptsUncommittedCreates: true}
+	options := testcluster.Options{SupportedVersion: volume.ClusterVersion3}
 	testcluster.Run(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
 		east := connectClient(t, cluster, "east")
 		require.False(t, east.createInode(east.makeOwnedDirectory("directory"), "file", os.O_WRONLY).IsCreateBuffered())
-	})
-}
-
-func TestCreateIsDurableOnReturnByDefault(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		europe := connectClient(t, cluster, "europe")
-		time.Sleep(8 * time.Second)
-		file := europe.createInode(europe.makeOwnedDirectory("directory"), "file", os.O_WRONLY)
-		cluster.Kill("europe")
-		require.Equal(t, file.Inode(), connectClient(t, cluster, "east").stat("directory/file").Inode)
 	})
 }

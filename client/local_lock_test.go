@@ -140,8 +140,7 @@ func TestForeignLockOfAnotherFileEndsTheDelegationOfADirectory(t *testing.T) {
 
 // A local lock takes no trip of its own.
 func TestLocalLockSavesABufferedCreate(t *testing.T) {
-	t.Parallel()
-	testcluster.Run(t, testcluster.Options{AcceptsUncommittedCreates: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
 		file := west.createBuffered(west.stat("west").Inode, "new")
 		tripCount := countTrips(westRoundTrip, func() { require.NoError(t, file.SetLock(t.Context(), exclusiveLock, false)) })

@@ -24,7 +24,7 @@ const (
 func (replica *Replica) tryAcceptance(current *call, name volume.Key, right *nameRight, now time.Time) bool {
 	operation, session := current.GetOperation(), current.attachment.connection.GetSession()
 	switch {
-	case !replica.AcceptsUncommittedCreates || !current.AllowsUncommittedAcceptance || !replica.state.Version.HasAcceptedCreates(),
+	case !current.AllowsUncommittedAcceptance || !replica.state.Version.HasAcceptedCreates(),
 		!right.isFound || current.isOrdered || operation.Predecessor != 0:
 		return false
 	case !right.Covers(replica.Region, lease.ModeExclusive):

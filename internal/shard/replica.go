@@ -40,10 +40,6 @@ type Environment struct {
 	// GetRoundTrips returns the current round-trip times between the regions.
 	GetRoundTrips func() volume.RoundTrips
 	RetentionMode volume.RetentionMode
-	// AcceptsUncommittedCreates halves the time of a save in an owned directory. Only tests set it: after a fault such a create
-	// can be lost with no inode to mark, and a rename then publishes a file that lacks its writes. Turn it on once that loss
-	// is marked on the name, across sessions and daemons. See journal/accepted-creates.md.
-	AcceptsUncommittedCreates bool
 	// EntryVersion is the cluster version that every entry names. Every node must support it. Only a Command names a higher one.
 	EntryVersion volume.ClusterVersion
 }

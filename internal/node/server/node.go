@@ -35,8 +35,6 @@ type Options struct {
 	Restart func()
 	// SupportedVersion replaces LatestClusterVersion in what the node reports, so that a test can imitate an older build.
 	SupportedVersion volume.ClusterVersion
-	// AcceptsUncommittedCreates is that of shard.Environment.
-	AcceptsUncommittedCreates bool
 }
 
 // Node is a running server. Each subsystem has a start method and an embedded

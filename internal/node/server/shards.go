@@ -16,7 +16,6 @@ func (node *Node) startShards() error {
 		Node: node.ID, Region: node.Region, ClusterMap: node.ClusterMap, IsTrusted: node.isTrusted,
 		Services: node.Services, Pool: node.Pool, Mesh: node.Mesh, Logger: node.Logger, Metrics: node.Metrics,
 		Authenticate: node.control.Authenticate, IsShardFull: node.isShardFull, RetentionMode: node.Config.LeaseRetention, Fail: node.Fail,
-		AcceptsUncommittedCreates: node.AcceptsUncommittedCreates,
 	})
 	node.raftHost.RegisterShardFactory(node.shards.NewStateMachine)
 	node.OnDrain(node.shards.ReleaseRegionLease)

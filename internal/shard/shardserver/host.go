@@ -39,8 +39,6 @@ type Options struct {
 	// IsShardFull reports whether a replica of the shard has no disk space for more metadata.
 	IsShardFull   func(volume.ShardID) bool
 	RetentionMode volume.RetentionMode
-	// AcceptsUncommittedCreates is that of shard.Environment.
-	AcceptsUncommittedCreates bool
 	// Fail stops the node.
 	Fail func(err error)
 }
@@ -80,7 +78,6 @@ func (host *Host) NewStateMachine(group raftgroup.Group) raftgroup.StateMachine 
 		Region: host.Region, Logger: host.Logger, Metrics: host.replicaMetrics,
 		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, GetNearestRegion: host.Mesh.GetNearestRegion,
 		GetRoundTrips: host.Mesh.GetRoundTrips, RetentionMode: host.RetentionMode, EntryVersion: volume.BaseClusterVersion,
-		AcceptsUncommittedCreates: host.AcceptsUncommittedCreates,
 	}, host.Fail)
 	host.replicas[replica.ID()].Store(replica)
 	return hostedReplica{replica, host}

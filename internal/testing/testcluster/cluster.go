@@ -54,8 +54,6 @@ type Options struct {
 	WrapFS func(nodeName string, disk vfs.FS) vfs.FS
 	// SupportedVersion, if set, is what the nodes report as their latest cluster version, until SetSupportedVersion.
 	SupportedVersion volume.ClusterVersion
-	// AcceptsUncommittedCreates is that of shard.Environment.
-	AcceptsUncommittedCreates bool
 }
 
 // Cluster is a running cluster. Its methods fail the test on errors. Faults must come from one goroutine at a time.

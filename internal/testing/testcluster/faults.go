@@ -147,7 +147,6 @@ func (cluster *Cluster) startMachine(machine *machine) error {
 	node, err := server.Start(server.Options{
 		Config: settings, Endpoint: endpoint, Listener: machine.host.Listen(settings.Address),
 		FS: disk, Logger: cluster.Logger.With("node", machine.Name), Metrics: machine.metrics, SupportedVersion: machine.supportedVersion,
-		AcceptsUncommittedCreates: cluster.options.AcceptsUncommittedCreates,
 	})
 	if err == nil {
 		machine.node.Store(node)

@@ -164,7 +164,7 @@ func (run *scenario) startNode(target *nodeMachine) {
 		endpoint.Dial = target.dial
 		node, err := server.Start(server.Options{
 			Config: settings, Endpoint: endpoint, Listener: target.listen(), FS: target.disk, Logger: slog.Default(), Metrics: run.newRegistry(),
-			SupportedVersion: run.supportedVersion, AcceptsUncommittedCreates: run.acceptsUncommittedCreates,
+			SupportedVersion: run.supportedVersion,
 		})
 		if err != nil {
 			return err

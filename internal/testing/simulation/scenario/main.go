@@ -46,16 +46,14 @@ type scenario struct {
 	supportedVersion volume.ClusterVersion
 
 	retentionMode volume.RetentionMode
-	// acceptsUncommittedCreates is that of shard.Environment. A third of the seeds set it.
-	acceptsUncommittedCreates bool
-	network                   *network
-	nodes                     []*nodeMachine
-	clients                   []*clientMachine
-	admin                     *adminMachine
-	registries                []counterRegistry
-	directories               []directory
-	workloads                 []*workload
-	stalls                    stallSettings
+	network       *network
+	nodes         []*nodeMachine
+	clients       []*clientMachine
+	admin         *adminMachine
+	registries    []counterRegistry
+	directories   []directory
+	workloads     []*workload
+	stalls        stallSettings
 	// isCutSkewed is set while the commands of a snapshot's cut reach the shards at different times.
 	isCutSkewed bool
 	// onLockedAppend, if set, is called when a client has buffered an append under a lock.
@@ -91,7 +89,6 @@ func main() {
 	if run.supportedVersion = volume.LatestClusterVersion; *seed%upgradePeriod == 1 {
 		run.supportedVersion = volume.BaseClusterVersion
 	}
-	run.acceptsUncommittedCreates = *seed%3 == 0
 	slog.SetDefault(run.newLogger())
 	if err := virtual.Run(*seed, runTimeout, func() { run.runPhases(*seed) }); err != nil {
 		run.reportViolation("%v", err)
