@@ -1,7 +1,5 @@
 # Accepted creates
 
-Built and measured, but [off](#why-it-is-off): `shard.Environment.AcceptsUncommittedCreates`.
-
 **Problem.** After [every create was made to commit before `open` returned](bug-buffered-creates.md), a save of a new file took two round trips.
 The kernel also locks a directory during a create, so ten uploading threads delayed the reads of other files there by 760 ms.
 
@@ -31,26 +29,9 @@ The median misses its goal by up to 0.6 ms in east and west; the best run had 34
 In the replicas' benchmark of a save that is not accepted, claims take under 0.5% of the profile, and the first lease 0.7%. The model holds in 5.5 million states, and each of its 18 planted mistakes is caught.
 60 seeds of the simulation accepted 406 creates.
 
-## Why it is off
-
-The model, the simulation and `kivo verify` passed. An independent test then found three failures, each with one partition. All three scripts are in `regression/creates`.
-
-| Script | Trigger | Result |
-|---|---|---|
-| `rename_after_lost_create_succeeds` | Europe is cut off for 3 s, and east opens the same new name | PHP ignores the failed `close`, and renames east's empty file over a saved one |
-| `append_after_lost_create_publishes_a_part` | Europe is cut off until its session ends; no other mount takes part | A later append creates an unmarked file, and a `rename` publishes that part alone |
-| `racing_appender_fails_after_short_partition` | Two appenders create one name during a short partition | Europe gets `EIO` although its session lives; version 3 keeps both records |
-
-The checks missed the first two because none ignores the `close` of a create that was lost and then uses its name. Promise 10 rests on a mark in the inode, and a lost create has no inode.
-
-**The missing invariant:** a lost create marks its *name* on that mount, across sessions and daemons. The mark passes to the inode that a later open without truncation finds or creates.
-`accepted-creates-name-marks.patch` keeps such a mark in the client's memory, and passed the first two scripts once. It does not outlast the daemon, whose slots hold no names, and has had no independent test.
-
-No mark fixes the third. Either the promise allows it, or the loser's writes go to the winner's file, which [lost data before](bug-buffered-creates.md), or other regions add no name
-to an expired region's directories until its sessions have ended, which takes 10 s instead of 3. None of these was tried.
-
 ## What failed on the way
 
+- **A create that a fault makes lost** let a `rename` publish an empty or partial file, so acceptance was off until such a loss [marked its name](lost-creates.md).
 - **Applied state plus pending proposals does not suffice.** The former holder's create can commit after the transfer, and its confirmation can arrive before
   the new holder has applied that create. The model found this. A prototype kept one highest confirmed index per replica, which any lock's transfer raises.
   Now a transfer stays in the tracker until the replica has applied the index of its confirmation, so only that directory waits.
@@ -71,8 +52,6 @@ Leases on names, their offers in lookups, their hand-over to the new file, and r
 A mount of version 3 still asks by name. It gets a lease that its create binds to the inode; a transient lease would have cost it a third round trip.
 
 ## Costs
-
-The rights and tombstones stay in effect while the switch is off, so that no node of version 4 lacks them once another turns it on.
 
 - `rmdir`, `chmod`, `chown` and `utimes` of a directory need its right, which is one more round trip from another region.
 - A region that adds a name to another's directory less often than every 10 s acquires the right each time. The owner's creates take two round trips for those 10 s.

@@ -1,0 +1,51 @@
+# Lost creates
+
+**Problem.** [Accepted creates](accepted-creates.md) reached the floor of a save, and were turned off because an independent test found three failures, each with one partition.
+
+| Script in `regression/creates` | Trigger | Result |
+|---|---|---|
+| `rename_after_lost_create_succeeds` | Europe is cut off for 3 s, and east opens the same new name | PHP ignores the failed `close`, and renames east's empty file over a saved one |
+| `append_after_lost_create_publishes_a_part` | Europe is cut off until its session ends | A later append creates an unmarked file, and a `rename` publishes that part alone |
+| `racing_appender_fails_after_short_partition` | Two appenders create one name during a short partition | Europe gets `EIO` although its session lives; version 3 keeps both records |
+
+The model, the simulation and `kivo verify` had passed, because none ignored the `close` of a lost create and then used its name.
+Promise 10 rests on a mark in the inode, and a lost create has no inode. All three scripts now pass unchanged.
+
+## Keeping the racing appender's record
+
+The options that were not chosen were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Other regions add no name to an expired region's directories until its sessions have ended | Creates would resume after over 10 s, against a goal of 5 s, in every failover. It also fails the script: east's `open` returns only when europe's session has ended, and europe's record with it. |
+| Move the loser's descriptor and its appends to the winner's inode | The kernel, the supervisor's slots and `fstat` keep the other number. That [lost data before](bug-buffered-creates.md). |
+| Allow `EIO` | Promise 1 permits it, but version 3 keeps the record. |
+| **An open that shares its file waits for the commit** | Chosen. `O_APPEND`, and `O_RDWR` without `O_TRUNC`, never get an uncommitted inode, and an append on any other descriptor waits for the create. |
+| Accept only creates with `O_TRUNC` | It would also spare `touch` and PHP's `LOCK_EX`, but a save with only `O_CREAT` would take two trips. |
+
+The first record of a new log takes two trips, as before. A new lock file or PHP session gains nothing from an acceptance, because its lock waits for the create.
+
+What remains is a writer that does not append and loses its name during a partition of over 3 s. It gets `EIO`, as it does if the partition begins one trip later and the other mount writes.
+
+## Marking the name
+
+**Invariant:** the writes of a lost create count as lost writes of whichever file continues its name, and its mount publishes nothing from that name until it has replaced the content.
+
+| Option | Verdict |
+|---|---|
+| A mark in the client's memory | Prototyped; it passed the first two scripts. It ends with the daemon, and misses an upload whose second part arrives through another mount, which an inode's mark covers. Each `link` looked up every lost name. |
+| Commit the create again, empty and marked | It would restore a name that another mount has added and removed, against promise 9. Tombstones last only 30 s. |
+| Mark whatever holds the name | A healthy mount could not rename its whole file: `lost_create_blocks_rename_of_winner`. |
+| **The ordinary mark carries the name** | Chosen. The shard marks the inode if it has it, or else a file whose create had neither `O_TRUNC` nor `O_EXCL`, or else records the absent name for such a create. |
+
+That is the result of a history in which the create had applied. The mark is retried across sessions by the existing marker, and across daemons by the existing slot, which now has the name.
+Such a history would also let the mount rename another mount's whole file, so the mount refuses that by itself. Without a loss, each check reads one counter.
+
+A refused move of a directory makes `shutil.move` copy the tree. An ordinary loss fails that copy at the file's `open`; a lost create has no file, so the next listing fails instead.
+Another process can take that error. A listing that kept failing would leave a tree that `rm -r` cannot remove.
+
+## Checks
+
+- `model/lost_creates.pml` holds in 1,113 states, and each of its 6 planted mistakes is caught.
+- The simulation's first workload for this lost no create in 150 seeds, because a random fault rarely begins within one trip of a create. A fault that waits for the create lost 12 in 150 seeds, and all passed.
+  Without the marks, 8 of those seeds publish an empty or partial file.
