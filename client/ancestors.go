@@ -10,7 +10,7 @@ import (
 // ListAncestors returns directory and each one above it, ending with the root. Concurrent moves can yield a sequence that never existed as a whole.
 func (inodes *InodeClient) ListAncestors(ctx context.Context, directory Inode) ([]Inode, error) {
 	ancestors := []Inode{directory}
-	for directory != RootInode {
+	for directory != inodes.GetRoot() {
 		if len(ancestors) == posix.MaxDirectoryDepth {
 			return nil, syscall.ELOOP
 		}

@@ -83,7 +83,7 @@ func (options *Options) applyDefaults() error {
 
 // Client is a connection to a volume, with one session at a time.
 //
-// Paths are relative to the root of the volume, with or without a leading
+// Paths are relative to the root of the volume, or of the certificate's tenant, with or without a leading
 // slash. The target of an absolute symbolic link starts at that root too.
 type Client struct {
 	inodes *InodeClient

@@ -40,6 +40,8 @@ func convertError(err error) error {
 		return &causeError{syscall.EINTR, err}
 	case errors.Is(err, chunkclient.ErrNoSpace), errors.Is(err, syscall.ENOSPC):
 		return &causeError{syscall.ENOSPC, err}
+	case errors.Is(err, syscall.EDQUOT):
+		return &causeError{syscall.EDQUOT, err}
 	default:
 		return &causeError{syscall.EIO, err}
 	}

@@ -114,7 +114,7 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 			}
 		}
 		// Concurrent moves can make the parents that are read one by one form a cycle.
-		for current, isVisited := first, map[Inode]bool{0: true, RootInode: true}; !isVisited[current]; {
+		for current, isVisited := first, map[Inode]bool{0: true, inodes.GetRoot(): true}; !isVisited[current]; {
 			attributes, err := inodes.GetPermissions(ctx, current)
 			if isDeleted := errors.Is(err, syscall.ESTALE); isDeleted && current == first {
 				inodes.writes.ForgetLoss(file)

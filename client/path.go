@@ -39,7 +39,7 @@ type walker struct {
 }
 
 func (client *Client) newWalker() *walker {
-	return &walker{inodes: client.inodes, ancestors: append(make([]Inode, 0, 8), RootInode)}
+	return &walker{inodes: client.inodes, ancestors: append(make([]Inode, 0, 8), client.inodes.GetRoot())}
 }
 
 func (walker *walker) getDirectory() Inode { return walker.ancestors[len(walker.ancestors)-1] }

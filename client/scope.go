@@ -9,3 +9,6 @@ func (inodes *InodeClient) checkWritableScope() error {
 	}
 	return nil
 }
+
+// GetRoot returns the directory at which paths start: the root of the certificate's tenant, or otherwise [RootInode].
+func (inodes *InodeClient) GetRoot() Inode { return Inode(inodes.router.Session().GetRoot()) }

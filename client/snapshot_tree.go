@@ -136,7 +136,7 @@ func (snapshot *Snapshot) Describe(ctx context.Context, inode Inode) (*SnapshotI
 // Resolve returns the inode at a path from the root of the snapshot, and that path without symbolic links.
 // As with lstat, a symbolic link at its end is followed only if a slash follows it.
 func (snapshot *Snapshot) Resolve(ctx context.Context, inodePath string) (_ *SnapshotInode, resolvedPath string, _ error) {
-	root, err := snapshot.Describe(ctx, RootInode)
+	root, err := snapshot.Describe(ctx, snapshot.inodes.GetRoot())
 	if err != nil {
 		return nil, "", err
 	}

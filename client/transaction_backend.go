@@ -17,6 +17,10 @@ func (backend transactionBackend) SessionID() volume.SessionID {
 	return backend.inodes.router.Session().ID()
 }
 
+func (backend transactionBackend) GetRoot() volume.InodeID {
+	return volume.InodeID(backend.inodes.GetRoot())
+}
+
 func (backend transactionBackend) PeekEntry(name txn.Name) (*metapb.DirectoryEntry, bool) {
 	view, isCached := backend.inodes.cache.GetName(getKey(name))
 	return encodeEntry(name, view), isCached && !backend.inodes.writes.HasAcceptedCreate(getKey(name))

@@ -56,12 +56,12 @@ func (cert *certOptions) openDirectory() (*provision.Directory, error) {
 }
 
 func (cert *certOptions) newIssueCommand() *cobra.Command {
-	var region, role string
+	var region, role, tenantName string
 	var isReadOnly bool
 	command := &cobra.Command{
 		Use:     "issue NAME",
 		Short:   "Write the configuration and certificate of a further client or administrator",
-		Example: "  kivo cert issue web --region east\n  kivo cert issue on-call --role admin --validity 720h",
+		Example: "  kivo cert issue web --region east\n  kivo cert issue blog-web --tenant blog\n  kivo cert issue on-call --role admin --validity 720h",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			directory, err := cert.openDirectory()
@@ -73,6 +73,11 @@ func (cert *certOptions) newIssueCommand() *cobra.Command {
 				return errors.Join(fmt.Errorf("%s already exists", path), err)
 			}
 			identity := pki.Identity{Role: pki.Role(role), Name: arguments[0], IsReadOnly: isReadOnly}
+			if command.Flags().Changed("tenant") {
+				if identity.Tenant, err = findActiveTenant(command, cert.global, tenantName); err != nil {
+					return err
+				}
+			}
 			if err := directory.WriteIdentity(identity, config.Client{Region: region}); err != nil {
 				return err
 			}
@@ -82,6 +87,7 @@ func (cert *certOptions) newIssueCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&region, "region", "", "region in which the client runs")
 	command.Flags().StringVar(&role, "role", string(pki.RoleClient), "client or admin")
+	command.Flags().StringVar(&tenantName, "tenant", "", "confine the client to the tree of the tenant with this `name`")
 	command.Flags().BoolVar(&isReadOnly, "read-only", false, "make the nodes refuse the client's changes and exclusive locks")
 	return command
 }

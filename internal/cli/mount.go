@@ -239,7 +239,7 @@ func (options *daemonOptions) runDaemon(ctx context.Context, global *globalOptio
 		if connection.Load() == nil {
 			return errors.New("the mount has no session yet")
 		}
-		_, err := connection.Load().Inodes().GetAttributes(ctx, client.RootInode)
+		_, err := connection.Load().Inodes().GetAttributes(ctx, connection.Load().Inodes().GetRoot())
 		return err
 	})
 	if err != nil {

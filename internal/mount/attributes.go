@@ -8,7 +8,6 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/dentry"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -182,19 +181,4 @@ func getOptional[Value any](value Value, isSet bool) *Value {
 		return nil
 	}
 	return &value
-}
-
-func (handler *handler) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	usage, err := handler.inodes.GetUsage(handler.ctx)
-	*out = fuse.StatfsOut{
-		Blocks:  usage.TotalSize / usageBlockSize,
-		Bfree:   usage.AvailableSize / usageBlockSize,
-		Bavail:  usage.AvailableSize / usageBlockSize,
-		Files:   reportedInodeCount,
-		Ffree:   reportedInodeCount - handler.inodes.CountInodes(handler.ctx),
-		Bsize:   usageBlockSize,
-		Frsize:  usageBlockSize,
-		NameLen: volume.MaxNameSize,
-	}
-	return getStatus(err)
 }

@@ -63,7 +63,7 @@ func (fileSystem *fileSystem) findPath(ctx context.Context, directory, root clie
 			return nil, syscall.ELOOP
 		}
 		attributes, err := fileSystem.inodes.GetPermissions(ctx, directory)
-		if err != nil || attributes.LinkCount == 0 || directory == client.RootInode {
+		if err != nil || attributes.LinkCount == 0 || directory == fileSystem.inodes.GetRoot() {
 			return nil, err
 		}
 		name, err := fileSystem.findName(ctx, attributes.Parent, directory)

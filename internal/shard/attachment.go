@@ -20,6 +20,8 @@ const (
 // Connection is the ordered stream to one client.
 type Connection interface {
 	GetSession() volume.SessionID
+	// GetTenant returns the tenant to which the client's certificate confines it, or 0.
+	GetTenant() volume.TenantID
 	// NextID returns a number that increases over the life of the stream.
 	NextID() uint64
 	// Send queues message without blocking. If it cannot, it ends the stream and sends nothing more.
@@ -33,6 +35,7 @@ type Attachment struct {
 	connection Connection
 	// region is the client's own, which differs from the replica's after a failover.
 	region volume.Region
+	tenant volume.TenantID
 	holder *lease.Holder
 	// isFenced is read by renewals.
 	isFenced     atomic.Bool
@@ -48,7 +51,7 @@ func (attachment *Attachment) isAbandoned() bool { return attachment.isDetached 
 
 // NewAttachment returns the attachment of a client in region. It can be renewed before Attach, which must precede its other events.
 func NewAttachment(connection Connection, region volume.Region) *Attachment {
-	return &Attachment{connection: connection, region: region, holder: lease.NewHolder(leaseClient{connection})}
+	return &Attachment{connection: connection, region: region, tenant: connection.GetTenant(), holder: lease.NewHolder(leaseClient{connection})}
 }
 
 // Attach connects a client to the replica.
@@ -108,6 +111,10 @@ func (replica *Replica) dispatchCall(current *call, now time.Time) {
 		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
 	case replica.state.IsFenced(attachment.connection.GetSession()):
 		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_FENCED})
+	case attachment.tenant != 0 && !replica.state.Tenants.IsActive(attachment.tenant):
+		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
+	case replica.hasForeignOperand(current):
+		replica.refuseForeign(current)
 	case request.GetOperation() != nil:
 		replica.startOperation(current, now)
 	case request.GetAcquireWriteLease() != nil:

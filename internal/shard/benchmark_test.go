@@ -38,7 +38,9 @@ type loopback struct {
 }
 
 func (run *loopback) GetSession() volume.SessionID { return 1 }
-func (run *loopback) GetBacklog() *shard.Backlog   { return &run.backlog }
+
+func (run *loopback) GetTenant() volume.TenantID { return 0 }
+func (run *loopback) GetBacklog() *shard.Backlog { return &run.backlog }
 
 func (run *loopback) NextID() uint64 {
 	run.lastID++

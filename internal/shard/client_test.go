@@ -164,6 +164,8 @@ func (client *modelClient) isCached(key volume.Key) bool {
 
 func (client *modelClient) GetSession() volume.SessionID { return client.session }
 
+func (client *modelClient) GetTenant() volume.TenantID { return 0 }
+
 func (client *modelClient) NextID() (id uint64) {
 	client.simulation.update(func() {
 		client.lastID++

@@ -54,7 +54,8 @@ func (replica *Replica) Locate(inode volume.InodeID) *metapb.Location {
 	parent, _ := replica.state.GetParent(replica.store, inode)
 	recordInode, record := replica.state.Records.Find(chain)
 	location := &metapb.Location{Parent: uint64(parent), RecordInode: uint64(recordInode), Record: record, OwnerRegion: uint32(replica.state.GetOwner(chain))}
-	if attributes, _ := namespace.GetAttributes(replica.store, inode); !isDirectory(attributes) {
+	attributes, _ := namespace.GetAttributes(replica.store, inode)
+	if location.Tenant = attributes.GetTenant(); !isDirectory(attributes) {
 		chain = chain[1:]
 	}
 	for region := range volume.AllRegions.All() {

@@ -25,6 +25,7 @@ type blockedOperation struct {
 
 func (replica *Replica) startOperation(current *call, now time.Time) {
 	current.GetOperation().Session = uint64(current.attachment.connection.GetSession())
+	current.GetOperation().Tenant = uint64(current.attachment.tenant)
 	replica.observeIrrevocableWrite(current.GetOperation(), now)
 	if operation := current.GetOperation(); operation.GetNamespace().GetConfirmUpload() != nil && operation.Predecessor == 0 {
 		replica.startUploadConfirmation(current)
@@ -85,7 +86,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 	case shardstate.Replayed:
 		// This replica no longer knows which keys the first execution changed.
 		reply := replica.newResponseBuilder(current, entry.now)
-		reply.response.Result = entry.Operation
+		reply.response.Result, reply.response.Allowance = entry.Operation, replica.getWriteAllowance(current)
 		reply.condition.AddCumulative(entry.Operation.Index)
 		reply.send()
 	case shardstate.Applied:
@@ -98,6 +99,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 			reply.addOperationDependencies(entry, change)
 			reply.addOperationFacts(entry)
 			reply.acceptCommittedCreate(entry)
+			reply.response.Allowance = replica.getWriteAllowance(current)
 		}
 		reply.send()
 	}

@@ -20,6 +20,9 @@ const (
 )
 
 func (attempt *readAttempt) execute() syscall.Errno {
+	if attempt.replica.hasForeignOperand(attempt.call) {
+		return syscall.ESTALE
+	}
 	switch kind := attempt.Kind.(type) {
 	case *metapb.Request_Lookup:
 		return attempt.lookup(kind.Lookup)
@@ -37,7 +40,7 @@ func (attempt *readAttempt) execute() syscall.Errno {
 		attempt.startScan(kind.ReadDirectory)
 		return errno
 	case *metapb.Request_GetUsage:
-		attempt.response.Usage = namespace.GetUsage(attempt.replica.store)
+		attempt.addUsage(kind.GetUsage)
 	}
 	return 0
 }

@@ -15,8 +15,10 @@ import (
 type silentClient struct{}
 
 func (silentClient) GetSession() volume.SessionID { return 1 }
-func (silentClient) NextID() uint64               { return 1 }
-func (silentClient) Invalidate(*lease.Recall)     {}
+
+func (silentClient) GetTenant() volume.TenantID { return 0 }
+func (silentClient) NextID() uint64             { return 1 }
+func (silentClient) Invalidate(*lease.Recall)   {}
 
 func TestReleaseTableWaitsForEachHolder(t *testing.T) {
 	const index, peer, expired = 10, 0, 2

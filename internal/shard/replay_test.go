@@ -42,6 +42,8 @@ type replayClient struct {
 
 func (client *replayClient) GetSession() volume.SessionID { return client.session }
 
+func (client *replayClient) GetTenant() volume.TenantID { return 0 }
+
 func (client *replayClient) GetBacklog() *shard.Backlog {
 	return &shard.Backlog{GetQueuedSize: func() int { return 0 }}
 }

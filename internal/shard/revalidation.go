@@ -74,7 +74,7 @@ func (task *revalidation) runStep(now time.Time) (isDone bool) {
 
 func (task *revalidation) checkName(fact *metapb.NameState, result *bool) {
 	key, inode := volume.NameKey(volume.InodeID(fact.Directory), string(fact.Entry.GetName())), fact.Entry.GetInode()
-	if task.leaseIfReleased(key, inode, result) {
+	if task.replica.isForeign(task.call, key.Inode) || task.leaseIfReleased(key, inode, result) {
 		return
 	}
 	if entry, errno := namespace.Lookup(task.replica.store, key.Inode, key.Name); errno == 0 && entry.Inode == inode {
@@ -84,7 +84,7 @@ func (task *revalidation) checkName(fact *metapb.NameState, result *bool) {
 
 func (task *revalidation) checkInode(fact *metapb.InodeVersion, result *bool) {
 	inode := volume.InodeID(fact.Inode)
-	if fact.ContentVersion == 0 && task.leaseIfReleased(volume.InodeKey(inode), fact.Version, result) {
+	if task.replica.isForeign(task.call, inode) || fact.ContentVersion == 0 && task.leaseIfReleased(volume.InodeKey(inode), fact.Version, result) {
 		return
 	}
 	attributes, isFound := namespace.GetAttributes(task.replica.store, inode)

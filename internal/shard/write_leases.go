@@ -87,7 +87,7 @@ func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode meta
 			// The client uses the lease once even if its last renewal is late, so it gets a term in which to commit.
 			now := replica.now
 			granted.Holder.Renew(replica.regionLease.getEnd(now), now)
-			message := &metapb.WriteLease{Id: granted.ID, Token: granted.Token}
+			message := &metapb.WriteLease{Id: granted.ID, Token: granted.Token, Allowance: replica.getWriteAllowance(current)}
 			isForLock := asked != nil && asked.LockKind != nil
 			if isForLock {
 				replica.coverLocks(granted, asked, now)
@@ -140,7 +140,7 @@ func (replica *Replica) attemptClaim(claim *writeClaim, now time.Time) {
 	request, inode := claim.request, claim.request.Key.Inode
 	park := func() { replica.rights.parked = append(replica.rights.parked, claim) }
 	switch chain, isFound := replica.state.GetChain(replica.store, inode); {
-	case !isFound && claim.isOrdered, isFound && !replica.isRegularFile(inode):
+	case !isFound && claim.isOrdered, isFound && !replica.isRegularFile(inode), replica.isForeign(claim.call, inode):
 		claim.onUnneeded()
 	case !replica.mayGrant(inode, now):
 		park()

@@ -34,7 +34,7 @@ func (client *Client) Read(ctx context.Context, message *metapb.ChunkReference, 
 	}
 	var data []byte
 	err = client.retry(ctx, readTimeout, func(ctx context.Context) error {
-		data, err = client.readFromAnyNode(ctx, reference, span)
+		data, err = client.readFromAnyNode(ctx, reference, message.Ticket, span)
 		return err
 	})
 	if err != nil {
@@ -44,7 +44,7 @@ func (client *Client) Read(ctx context.Context, message *metapb.ChunkReference, 
 	return data[int(offset)-span.Start:][:length:length], nil
 }
 
-func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Reference, span chunk.Span) (data []byte, err error) {
+func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Reference, ticket uint64, span chunk.Span) (data []byte, err error) {
 	placement, err := chunk.GetPlacement(client.config.ClusterMap(), reference.Group)
 	if err != nil {
 		return nil, err
@@ -57,6 +57,7 @@ func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Refer
 			_, err := io.ReadFull(reply, content)
 			return err
 		})
+		request.Header.Reference.Ticket = ticket
 		err := client.useLink(node, func(connections connections) (err error) {
 			if err = connections.reads.Call(ctx, request); err == nil {
 				data, err = reference.Verify(span, content)

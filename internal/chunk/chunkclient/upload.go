@@ -74,6 +74,7 @@ func (upload *Upload) Wait(ctx context.Context) error {
 func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, inode volume.InodeID, data []byte) *Upload {
 	reference := client.makeReference(volume.SessionID(token.GetSession()), client.lastCounter.Add(1), inode, data)
 	upload := &Upload{reference: reference.ToMessage(), done: make(chan struct{})}
+	upload.reference.Ticket = token.GetChunkTicket()
 	client.mu.Lock()
 	defer client.mu.Unlock()
 	upload.isDelayed = client.isDelayedLocked(reference)

@@ -3,6 +3,7 @@ package chunkserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk/chunkstore"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/disk"
+	"github.com/kivane/kivo/internal/transport"
 )
 
 // readArrivalTimeout is how long a read waits for a chunk that is being stored, rather than go to another region.
@@ -21,6 +23,19 @@ const readArrivalTimeout = 100 * time.Millisecond
 // WatchAbsentChunks makes the server call report, which must not block, for each chunk that it denies to a reader.
 func (server *Server) WatchAbsentChunks(report func(*metapb.ChunkReference)) {
 	server.reportAbsence.Store(&report)
+}
+
+// selectReadHandler returns startRead for the caller of callCtx, behind a check of each ticket if that is a tenant.
+func (transfers *transferHandler) selectReadHandler(callCtx context.Context) func(context.Context, *chunklink.Incoming, io.Reader) error {
+	if transport.PeerIdentity(callCtx).Tenant == 0 {
+		return transfers.startRead
+	}
+	return func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
+		if hasTicket := transfers.config.HasTicket; hasTicket == nil || !hasTicket(callCtx, incoming.Header.Reference) {
+			return fmt.Errorf("%w: the tenant has no ticket for chunk %v", chunk.ErrUnauthorized, incoming.Reference.ID)
+		}
+		return transfers.startRead(ctx, incoming, data)
+	}
 }
 
 // startRead reads in another goroutine, so that one disk access does not hold up the stream.

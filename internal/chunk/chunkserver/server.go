@@ -54,6 +54,8 @@ type Config struct {
 	NeedsWarmup bool
 	// Authorize returns chunk.ErrUnauthorized unless the token was issued to its session.
 	Authorize func(context.Context, *metapb.SessionToken) error
+	// HasTicket reports whether the tenant that calls with ctx may read a chunk. If it is nil, no tenant may.
+	HasTicket func(ctx context.Context, reference *metapb.ChunkReference) bool
 	// HasPendingGarbage reports whether the shards on this node have deleted at least minSize
 	// bytes that they have yet to pass to DeleteChunks. It is called only while serving requests.
 	HasPendingGarbage func(minSize int64) bool

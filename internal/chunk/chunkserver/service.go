@@ -51,7 +51,7 @@ func (service chunksService) Read(stream chunkpb.Chunks_ReadServer) error {
 		// Ending the stream fails the reads that the disk holds, so that their senders turn to another region.
 		ctx, cancel := replica.cancelAtNextHang(replica.ctx)
 		defer cancel(nil)
-		return nil, replica.transfers.serveStream(ctx, stream, chunklink.Handler{}, replica.transfers.startRead)
+		return nil, replica.transfers.serveStream(ctx, stream, chunklink.Handler{}, replica.transfers.selectReadHandler(stream.Context()))
 	})
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -65,9 +66,19 @@ func (session *Session) prefetchInodeRange() {
 		session.endWithError(err)
 		return
 	}
+	session.addRangeGrant(response.GetRangeGrant())
 	allocator := &session.inodes
 	allocator.mu.Lock()
 	defer allocator.mu.Unlock()
 	allocator.nextRange = response.GetInodeRange()
 	close(allocator.prefetched)
+}
+
+// addRangeGrant makes every stream send grant, unless that is nil, before its next request.
+func (session *Session) addRangeGrant(grant *metapb.InodeRangeGrant) {
+	if grant != nil {
+		session.mu.Lock()
+		defer session.mu.Unlock()
+		session.mu.rangeGrants = append(session.mu.rangeGrants, grant)
+	}
 }

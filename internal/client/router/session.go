@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ type Session struct {
 	router          *Router
 	token           atomic.Pointer[metapb.SessionToken]
 	followsEviction bool
+	// tenantRoot is 0 unless the client has the certificate of a tenant.
+	tenantRoot volume.InodeID
 	// ctx ends with the session. Its cause wraps ErrSessionEnded.
 	ctx        context.Context
 	end        context.CancelCauseFunc
@@ -61,6 +64,8 @@ type Session struct {
 		lastSequence  uint64
 		requests      map[uint64]*request
 		peers         map[volume.NodeID]*peer
+		// rangeGrants only grows. It is empty unless the client has the certificate of a tenant.
+		rangeGrants []*metapb.InodeRangeGrant
 		// voidedLeases await OnLeaseVoided.
 		voidedLeases []*Lease
 		// renewedLeases await OnLeaseRenewed.
@@ -78,6 +83,8 @@ func startSession(router *Router, opened *controlpb.OpenSessionResponse, sendTim
 	session.failbackTickCount = minFailbackTickCount + rand.Uint64N(failbackJitterTickCount)
 	session.spilloverTickCount = minSpilloverTickCount + rand.Uint64N(minSpilloverTickCount)
 	session.inodes.currentRange = opened.GetInodeRange()
+	session.tenantRoot = volume.InodeID(opened.GetTenantRoot())
+	session.addRangeGrant(opened.GetRangeGrant())
 	session.moveLock.semaphore = make(chan struct{}, 1)
 	session.callSlots = make(chan struct{}, maxCallCount)
 	session.mu.requests = make(map[uint64]*request)
@@ -96,6 +103,9 @@ func (session *Session) ID() volume.SessionID { return volume.SessionID(session.
 
 // Token returns the credential of the session, with the position of its last renewal. The result is immutable.
 func (session *Session) Token() *metapb.SessionToken { return session.token.Load() }
+
+// GetRoot returns the root of the tenant of the client's certificate, or that of the volume.
+func (session *Session) GetRoot() volume.InodeID { return cmp.Or(session.tenantRoot, volume.RootInode) }
 
 // FollowsEviction reports whether an operator evicted the previous session.
 func (session *Session) FollowsEviction() bool { return session.followsEviction }
@@ -200,7 +210,9 @@ func (session *Session) renewPeriodically() {
 		router.installClusterMap(response.GetClusterMap())
 		router.installActiveVersion(response.GetActiveVersion())
 		router.installPosition(response.GetPosition())
-		session.token.Store(&metapb.SessionToken{Session: request.Token.GetSession(), Secret: request.Token.GetSecret(), Position: response.GetPosition()})
+		session.token.Store(&metapb.SessionToken{
+			Session: request.Token.GetSession(), Secret: request.Token.GetSecret(), ChunkTicket: request.Token.GetChunkTicket(), Position: response.GetPosition(),
+		})
 		report, inspection = nil, session.updateInspection(inspection, response.GetCollectionRound())
 		if inspection == nil || inspection.waitUntilCompleted(renewalInterval-time.Since(sendTime)) {
 			report = reporter.buildNextReport(response.GetCollectionRound())

@@ -221,6 +221,7 @@ func (stream *stream) detachLocked() {
 // sendFrames sends whatever has queued since its last frame, so batches form under load and no timer delays a request.
 func (stream *stream) sendFrames(connection metapb.Metadata_AttachClient) {
 	token, region := stream.session.Token(), new(uint32(stream.session.router.config.Region))
+	sentGrantCount := 0
 	for {
 		select {
 		case <-stream.wakeup:
@@ -230,6 +231,9 @@ func (stream *stream) sendFrames(connection metapb.Metadata_AttachClient) {
 		stream.session.mu.Lock()
 		requests := stream.queuedRequests
 		frame := &metapb.ClientFrame{Attach: token, Region: region, AcknowledgedInvalidations: stream.queuedAcknowledgements, Heartbeat: stream.queuedHeartbeat}
+		if grants := stream.session.mu.rangeGrants; len(requests) > 0 {
+			frame.RangeGrants, sentGrantCount = grants[sentGrantCount:], len(grants)
+		}
 		stream.queuedRequests, stream.queuedAcknowledgements, stream.queuedHeartbeat = nil, nil, nil
 		stream.session.mu.Unlock()
 		token, region = nil, nil

@@ -19,6 +19,8 @@ type outcome struct {
 	observed [][]*metapb.ObservedEntry
 	// reservedShards are the participants in which another operation has reserved a name.
 	reservedShards []volume.ShardID
+	// tenantConflict is set if the attempt can succeed with another label, or later.
+	tenantConflict *metapb.TenantConflict
 }
 
 // vote is one participant's result. err is set if that is unknown.
@@ -42,6 +44,7 @@ func (state *contention) execute(ctx context.Context, view *view, transaction *m
 	roundSize := len(participants)
 	if len(participants) > 1 {
 		transaction.Id = state.newTransactionID()
+		transaction.Tenant = state.selectTenant(transaction)
 		if transaction.IsOrdered = state.isOrdered; state.isOrdered {
 			roundSize = 1
 			defer state.hold(transaction.Id, participants...)()
@@ -136,6 +139,10 @@ func combineVotes(votes []vote) (outcome, error) {
 			unknown = vote.err
 		case errno == 0:
 			combined.inodes = append(combined.inodes, vote.result.Inodes...)
+		case isRepeatable(vote.result.TenantConflict):
+			if conflict = errConflict; combined.tenantConflict == nil || vote.result.TenantConflict.DirectoryTenant != nil {
+				combined.tenantConflict = vote.result.TenantConflict
+			}
 		case errno != syscall.EAGAIN:
 			// Another shard's errno says nothing about a path that does not exist.
 			if !errors.Is(failure, syscall.ENOENT) {
@@ -152,7 +159,7 @@ func combineVotes(votes []vote) (outcome, error) {
 		}
 	}
 	if err := cmp.Or(unknown, conflict, failure); err != nil {
-		return outcome{observed: combined.observed, reservedShards: combined.reservedShards}, err
+		return outcome{observed: combined.observed, reservedShards: combined.reservedShards, tenantConflict: combined.tenantConflict}, err
 	}
 	return combined, nil
 }

@@ -30,6 +30,8 @@ type contention struct {
 	reservation  uint64
 	releaseNames func()
 	unlockMoves  func()
+	// tenant is nil until a shard has reported the label of the operation's directory.
+	tenant *uint64
 }
 
 func (c *Coordinator) newContention() *contention {
@@ -65,6 +67,9 @@ func (state *contention) hold(id *metapb.TransactionID, shards ...volume.ShardID
 // escalate prepares the attempt after a conflict of failed, which is nil if the planning had the conflict.
 func (state *contention) escalate(ctx context.Context, view *view, failed *metapb.Transaction, result outcome) (err error) {
 	view.addObservations(result.observed)
+	if result.tenantConflict != nil {
+		return state.resolveTenantConflict(ctx, result.tenantConflict)
+	}
 	contendedShards := result.reservedShards
 	if len(result.observed) > 0 {
 		if state.mismatchCount++; state.mismatchCount >= maxMismatchCount {

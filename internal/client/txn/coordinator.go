@@ -30,6 +30,8 @@ type Name struct {
 type Backend interface {
 	// SessionID returns the session under which Submit sends operations.
 	SessionID() volume.SessionID
+	// GetRoot returns the highest directory that the client can read.
+	GetRoot() volume.InodeID
 	// PeekEntry returns the entry that name was last seen to hold, which may be stale. It does no I/O.
 	PeekEntry(name Name) (entry *metapb.DirectoryEntry, isKnown bool)
 	// PeekAttributes returns the last seen attributes of inode, which may be stale, or nil. It does no I/O.

@@ -114,7 +114,7 @@ func (v *view) hasVerified(transaction *metapb.Transaction) bool {
 // moved is leaving, or the root. It returns the checks that confirm the walk.
 func (v *view) traceAncestors(ctx context.Context, directory volume.InodeID, moved fact) (checks []*metapb.ParentCheck, isDescendant bool, err error) {
 	visited := map[volume.InodeID]bool{}
-	for directory != moved.inode && directory != moved.name.Directory && directory != volume.RootInode {
+	for directory != moved.inode && directory != moved.name.Directory && directory != v.backend.GetRoot() {
 		if len(checks) == posix.MaxDirectoryDepth {
 			return nil, false, syscall.ELOOP
 		}

@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 	"time"
@@ -13,9 +14,11 @@ import (
 // newAttributeChange sets size, which may be nil, and then attributes, which may be nil too.
 func newAttributeChange(size *uint64, attributes *metapb.AttributeChange, isBuffered bool) change {
 	return change{
-		isAtomic:   !isBuffered,
-		mayExtend:  size != nil && *size > 0,
-		isAccepted: func(batch *writebuffer.Batch) bool { return size == nil || batch.AcceptsTruncate(*size) },
+		end:          *cmp.Or(size, new(uint64)),
+		isTruncation: size != nil,
+		isAtomic:     !isBuffered,
+		mayExtend:    size != nil && *size > 0,
+		isAccepted:   func(batch *writebuffer.Batch) bool { return size == nil || batch.AcceptsTruncate(*size) },
 		apply: func(changed *commit) (int, *writebuffer.Pack) {
 			changed.IsBuffered = changed.IsBuffered || isBuffered
 			if size != nil {

@@ -23,6 +23,7 @@ type commit struct {
 	lease *writelease.Lease
 	// isOverwriting is set if a change needs an exclusive lease.
 	isOverwriting bool
+	charge        quotaCharge
 	// startTime is the time of the first change.
 	startTime time.Time
 	// timer, which may be nil, seals the commit. After the submission it reports a late answer.
@@ -135,6 +136,7 @@ func (file *File) repeatLocked(repeated *commit) {
 func (file *File) finishLocked(finished *commit, err error) {
 	file.committedIndex = max(file.committedIndex, finished.appliedIndex)
 	file.table.space.recordOutcome(err)
+	file.table.releaseCharge(finished)
 	file.endUnsealedLocked(finished)
 	finished.create.finishLocked(err)
 	finished.cancelUploads()

@@ -40,8 +40,14 @@ func (table *Table) acquireChangeLease(ctx context.Context, inode volume.InodeID
 
 // setWriteThrough makes the call wait for the commit of the change, under an observe lease.
 func (requested *change) setWriteThrough() {
+	requested.isWriteThrough = true
+	requested.setAtomic()
+}
+
+// setAtomic makes the call wait for the commit of the change.
+func (requested *change) setAtomic() {
 	apply := requested.apply
-	requested.isWriteThrough, requested.isAtomic = true, true
+	requested.isAtomic = true
 	requested.apply = func(changed *commit) (int, *writebuffer.Pack) {
 		addedSize, filled := apply(changed)
 		// The chunks go first, because an unconfirmed Write would block the other clients' Writes.

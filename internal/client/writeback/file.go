@@ -50,6 +50,7 @@ type File struct {
 	awaitsFirstSave bool
 	// hasAddedBytes is set by the first change that may add bytes to an empty file.
 	hasAddedBytes bool
+	quota         fileQuota
 }
 
 // change describes one call that modifies a File.
@@ -58,13 +59,16 @@ type change struct {
 	size int
 	// mayExtend is set if the change can raise the size without data.
 	mayExtend bool
+	// end is the offset after the bytes of a write that is no append, or the size that a truncation sets.
+	end          uint64
+	isTruncation bool
 	// isAccepted reports whether the change fits a batch that already has changes. Nil means always.
 	isAccepted func(*writebuffer.Batch) bool
 	// apply runs with File.mu held, and returns as writebuffer.Batch.Write does.
 	apply func(*commit) (addedSize int, filled *writebuffer.Pack)
 	// isAtomic is set if the call waits for the commit. That holds no buffered data, so its failure loses none.
 	isAtomic bool
-	// waitForCommit waits for the commit of an atomic change, and returns its outcome. If it is nil, the change is always buffered.
+	// waitForCommit waits for the commit of an atomic change, and returns its outcome. If it is nil, only a quota makes the change atomic.
 	waitForCommit func(*commit) error
 	// descriptor, if set, makes the change. It is refused after the descriptor has lost writes.
 	descriptor *Descriptor
@@ -97,13 +101,25 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 			requested.setWriteThrough()
 			changed, err = table.addChange(ctx, inode, requested)
 		}
+		if errors.Is(err, errOverAllowance) {
+			requested.setAtomic()
+			changed, err = table.addChange(ctx, inode, requested)
+		}
 		if err != nil || !requested.isAtomic {
 			return changed, err
+		}
+		if requested.waitForCommit == nil {
+			requested.waitForCommit = table.newCommitWaiter(ctx)
 		}
 		if err := requested.waitForCommit(changed); !errors.Is(err, errLeaseExpired) || attempt == maxCommitAttemptCount {
 			return changed, err
 		}
 	}
+}
+
+// newCommitWaiter returns a change.waitForCommit that no interrupt of ctx ends.
+func (table *Table) newCommitWaiter(ctx context.Context) func(*commit) error {
+	return func(changed *commit) error { return table.config.RunUninterrupted(ctx, changed.wait) }
 }
 
 // addChange adds requested to the unsealed commit of inode, and returns that commit. It waits while the buffer is full.
@@ -158,10 +174,15 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 			return nil, 0, err
 		}
 	}
+	charge, err := file.reserveGrowthLocked(&requested, lease)
+	if err != nil {
+		return nil, 0, err
+	}
 	if changed == nil {
 		changed, usedSize = file.addCommitLocked(session), file.table.commitOverhead
 		changed.setLease(lease)
 	}
+	file.table.holdCharge(changed, charge)
 	changed.isOverwriting = changed.isOverwriting || requested.mode == writelease.ModeExclusive
 	addedSize, filled := requested.apply(changed)
 	file.countChangeLocked(&requested, changed.lease)

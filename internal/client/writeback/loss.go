@@ -3,6 +3,7 @@ package writeback
 import (
 	"errors"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/kivane/kivo/internal/client/writelease"
 )
@@ -38,7 +39,7 @@ func (lost *loss) getError() error {
 // recordLossLocked runs before the lost commit finishes, so that whoever waits for it finds the loss.
 func (file *File) recordLossLocked(err error) {
 	table := file.table
-	lost := &loss{err: err, isTransient: isNoSpace(err)}
+	lost := &loss{err: err, isTransient: isNoSpace(err) || errors.Is(err, syscall.EDQUOT)}
 	lost.unsavedSession.Store(file.getUnsavedSessionLocked())
 	file.setLoss(lost)
 	table.metrics.losses.Inc()

@@ -116,6 +116,9 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	if !answered.IsAwaitingAnswer(operation.GetSequence()) {
 		return
 	}
+	if reply.Err == nil {
+		file.updateQuotaLocked(reply.Response.Allowance, true)
+	}
 	switch err := getReplyError(reply); {
 	case reply.Err != nil && answered.session.Err() != nil:
 		file.queue.Abort(reply.Err)

@@ -70,6 +70,7 @@ type Table struct {
 	// unsealedSize is the part of the budget that nothing but sealing will release.
 	unsealedSize    atomic.Int64
 	space           spaceHistory
+	quotas          quotaTable
 	startTime       time.Time
 	goroutines      sync.WaitGroup
 	marks           *lostwrites.Marker
@@ -104,6 +105,7 @@ func NewTable(config Config) *Table {
 		closed:         make(chan struct{}),
 	}
 	table.acceptedCreates.byKey, table.acceptedCreates.failures = map[volume.Key][]*commit{}, map[volume.InodeID]error{}
+	table.quotas.accounts = map[accountKey]*quotaAccount{}
 	table.marks = lostwrites.NewMarker(table.sendMark)
 	return table
 }

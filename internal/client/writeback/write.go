@@ -34,7 +34,7 @@ type addFunc func(batch *writebuffer.Batch, part []byte, partOffset int) (int, *
 
 // Write buffers a copy of data at offset.
 func (descriptor *Descriptor) Write(ctx context.Context, data []byte, offset uint64, options WriteOptions) error {
-	requested := change{isAccepted: (*writebuffer.Batch).AcceptsWrite}
+	requested := change{isAccepted: (*writebuffer.Batch).AcceptsWrite, end: offset}
 	return descriptor.writeData(ctx, data, requested, options, func(batch *writebuffer.Batch, part []byte, partOffset int) (int, *writebuffer.Pack) {
 		return batch.Write(part, offset+uint64(partOffset))
 	})
@@ -57,7 +57,7 @@ func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, reques
 	table := descriptor.file.table
 	requested.descriptor, requested.pinned, requested.isStore = descriptor, cmp.Or(options.Pinned, options.Held), options.Pinned != nil
 	requested.isAtomic = !requested.isStore && table.IsSpaceShort()
-	requested.waitForCommit = func(changed *commit) error { return table.config.RunUninterrupted(ctx, changed.wait) }
+	requested.waitForCommit = table.newCommitWaiter(ctx)
 	var awaited []*commit
 	partCtx, writtenSize := ctx, 0
 	for part := range slices.Chunk(data, writebuffer.MaxChangeSize) {
@@ -90,6 +90,9 @@ func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, reques
 func (descriptor *Descriptor) addPart(ctx context.Context, part []byte, partOffset int, requested change, add addFunc) (*commit, error) {
 	isAtomic := requested.isAtomic
 	requested.size = len(part)
+	if requested.mode != writelease.ModeAppend {
+		requested.end += uint64(partOffset + len(part))
+	}
 	requested.apply = func(changed *commit) (int, *writebuffer.Pack) {
 		// An upload that is likely to fail goes first, since a rollback blocks the file for a second.
 		changed.IsBuffered, changed.IsSingleUse = changed.IsBuffered || !isAtomic, changed.IsSingleUse || isAtomic

@@ -46,6 +46,9 @@ func (lease *Lease) NewFence(isBuffered bool) *metapb.WriteFence {
 // Token orders the lease among those of its file.
 func (lease *Lease) Token() uint64 { return lease.grant.GetToken() }
 
+// GetAllowance returns nil unless the file had a quota at the grant.
+func (lease *Lease) GetAllowance() *metapb.WriteAllowance { return lease.grant.GetAllowance() }
+
 // IsFirst reports whether the file was created under the lease, and so has had no earlier one.
 func (lease *Lease) IsFirst() bool { return lease.isFirst }
 

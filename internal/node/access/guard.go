@@ -48,7 +48,7 @@ func (guard *Guard) Update(registry *controlpb.AccessRegistry) {
 		guard.mu.revokedIDs[revocation.CertificateId] = true
 	}
 	for _, record := range registry.GetTenants() {
-		if record.State == controlpb.TenantState_TENANT_STATE_ACTIVE {
+		if record.State == Active {
 			guard.mu.activeTenants[volume.TenantID(record.Id)] = record
 		}
 	}
@@ -66,6 +66,13 @@ func (guard *Guard) GetActiveTenant(id volume.TenantID) *controlpb.TenantRecord 
 	guard.mu.RLock()
 	defer guard.mu.RUnlock()
 	return guard.mu.activeTenants[id]
+}
+
+// HasActiveTenants reports whether the last registry had any.
+func (guard *Guard) HasActiveTenants() bool {
+	guard.mu.RLock()
+	defer guard.mu.RUnlock()
+	return len(guard.mu.activeTenants) > 0
 }
 
 func (guard *Guard) isRevoked(identity pki.Identity) bool {

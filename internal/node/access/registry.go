@@ -15,12 +15,21 @@ import (
 const MaxRevocationCount = 10000
 
 // Apply returns the registry after change, or the reason why change is refused. It is deterministic and idempotent, and never
-// modifies registry, which may be nil.
-func Apply(registry *controlpb.AccessRegistry, change *controlpb.AccessChange) (*controlpb.AccessRegistry, error) {
+// modifies registry, which may be nil. lastSnapshot is the highest number of a snapshot so far.
+func Apply(registry *controlpb.AccessRegistry, change *controlpb.AccessChange, lastSnapshot uint64) (*controlpb.AccessRegistry, error) {
 	next := cmp.Or(registry.CloneVT(), &controlpb.AccessRegistry{})
 	var err error
-	if revocation := change.GetRevoke(); revocation != nil {
-		err = addRevocation(next, revocation)
+	switch {
+	case change.GetRevoke() != nil:
+		err = addRevocation(next, change.GetRevoke())
+	case change.GetCreateTenant() != nil:
+		err = addTenant(next, change.GetCreateTenant())
+	case change.GetDeleteTenant() != 0:
+		deleteTenant(next, change.GetDeleteTenant())
+	case change.GetSetQuota() != nil:
+		err = setQuota(next, change.GetSetQuota())
+	default:
+		applyTransition(next, change.GetTransition(), lastSnapshot)
 	}
 	return next, err
 }
@@ -58,7 +67,7 @@ func CheckCaller(registry *controlpb.AccessRegistry, caller *controlpb.Caller) e
 
 // FindActiveTenant returns nil unless registry has an active tenant with id.
 func FindActiveTenant(registry *controlpb.AccessRegistry, id uint64) *controlpb.TenantRecord {
-	if record := FindTenant(registry, id); record.GetState() == controlpb.TenantState_TENANT_STATE_ACTIVE {
+	if record := FindTenant(registry, id); record.GetState() == Active {
 		return record
 	}
 	return nil

@@ -131,6 +131,11 @@ func (server *accessServer) ChangeAccess(ctx context.Context, change *controlpb.
 	case change.GetRevoke() != nil && change.GetRevoke().CertificateId == operator.CertificateID:
 		return nil, status.Errorf(codes.FailedPrecondition, "certificate %q cannot revoke itself: use another administrator's", operator.Name)
 	}
+	if record := change.GetCreateTenant(); record != nil {
+		if err := server.service.checkNewTenant(ctx, record); err != nil {
+			return nil, err
+		}
+	}
 	registry, err := server.service.executeAccessChange(ctx, change)
 	if err == nil {
 		server.service.config.Logger.Info("access changed", "change", change, "caller", operator)
@@ -138,6 +143,10 @@ func (server *accessServer) ChangeAccess(ctx context.Context, change *controlpb.
 	return registry, err
 }
 
-func (server *accessServer) ListAccess(ctx context.Context, _ *controlpb.ListAccessRequest) (*controlpb.AccessRegistry, error) {
-	return server.service.executeAccessChange(ctx, &controlpb.AccessChange{})
+func (server *accessServer) ListAccess(ctx context.Context, request *controlpb.ListAccessRequest) (*controlpb.AccessRegistry, error) {
+	registry, err := server.service.executeAccessChange(ctx, &controlpb.AccessChange{})
+	if err != nil || !request.IncludesDetails || len(registry.Tenants) == 0 {
+		return registry, err
+	}
+	return server.service.addTenantDetails(ctx, registry, request.Tenant)
 }

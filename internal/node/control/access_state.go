@@ -28,7 +28,7 @@ func (state *state) applyAccessChange(store kv.Writer, change *controlpb.AccessC
 	if !state.getVersion().HasAccessControl() || change.GetKind() == nil {
 		return &controlpb.CommandResult{Registry: state.registry}
 	}
-	next, err := access.Apply(state.registry, change)
+	next, err := access.Apply(state.registry, change, state.snapshots.GetLastNumber())
 	if err != nil {
 		return newRefusal(err)
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -100,7 +101,7 @@ func validateOpenRequest(request *controlpb.OpenSessionRequest) error {
 }
 
 func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.OpenSessionRequest) (*controlpb.OpenSessionResponse, error) {
-	if err := validateOpenRequest(request); err != nil {
+	if err := cmp.Or(validateOpenRequest(request), server.service.checkClientVersion(request.GetBuild())); err != nil {
 		return nil, err
 	}
 	// Copying the fields keeps unknown ones, whose size is unchecked, out of the log.
@@ -139,9 +140,13 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 		token.Position = result.GetPosition()
 		tokens = append(tokens, token)
 	}
+	if result.GetTenantRoot() != 0 {
+		tokens[0].ChunkTicket = server.service.GetSigner(ctx).SignSessionChunks(result.GetSession())
+	}
 	return &controlpb.OpenSessionResponse{
 		Token: tokens[0], UnfencedPredecessors: tokens[1:], InodeRange: result.GetInodeRange(), WasPreviousEvicted: result.GetWasPreviousEvicted(),
 		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()), ActiveVersion: result.GetActiveVersion(),
+		TenantRoot: result.GetTenantRoot(), RangeGrant: server.service.grantInodeRange(ctx, result.GetSession(), result.GetInodeRange()),
 	}, nil
 }
 
@@ -202,7 +207,8 @@ func (server *clientServer) CloseSession(ctx context.Context, request *controlpb
 func (server *clientServer) AllocateInodeRange(ctx context.Context, request *controlpb.AllocateInodeRangeRequest) (*controlpb.AllocateInodeRangeResponse, error) {
 	command := &controlpb.Command{Kind: &controlpb.Command_AllocateInodeRange{AllocateInodeRange: request.GetToken().GetSession()}}
 	result, err := server.executeForSession(ctx, request.GetToken(), command)
-	return &controlpb.AllocateInodeRangeResponse{InodeRange: result.GetInodeRange()}, err
+	grant := server.service.grantInodeRange(ctx, request.GetToken().GetSession(), result.GetInodeRange())
+	return &controlpb.AllocateInodeRangeResponse{InodeRange: result.GetInodeRange(), RangeGrant: grant}, err
 }
 
 func newMoveTicket(request *controlpb.MoveLockRequest) *controlpb.MoveTicket {

@@ -59,6 +59,7 @@ func startLeader(replica *replica, term uint64) *leader {
 	started.goroutines.Go(started.removeEndingSessions)
 	started.goroutines.Go(started.runRounds)
 	started.goroutines.Go(started.activateVersions)
+	started.goroutines.Go(started.coordinateTenants)
 	return started
 }
 

@@ -81,8 +81,11 @@ func (replica *replica) publishLocked() {
 	state := replica.mu.state
 	replica.mu.timers.trackSessions(state)
 	replica.service.config.ClusterMap.Update(state.clusterMap)
-	replica.service.guard.Update(state.registry)
 	replica.service.tokens.setKey(state.shared.GetTokenKey())
+	// An empty replica knows nothing of revocations yet.
+	if len(state.shared.GetTokenKey()) > 0 {
+		replica.service.guard.Update(state.registry)
+	}
 	replica.service.metrics.sessions.Set(float64(len(state.sessions)))
 	close(replica.mu.changed)
 	replica.mu.changed = make(chan struct{})

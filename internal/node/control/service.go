@@ -20,6 +20,7 @@ import (
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/node/access"
 	"github.com/kivane/kivo/internal/node/snapshotcut"
+	"github.com/kivane/kivo/internal/node/tenancy"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/process/wait"
@@ -73,6 +74,7 @@ type Config struct {
 	RaiseDataFormat func(version volume.ClusterVersion) error
 	// ExecuteSnapshotCommand needs no local replica.
 	ExecuteSnapshotCommand snapshotcut.Executor
+	Tenants                tenancy.Shards
 }
 
 // Service is one node's access to the control log.
@@ -193,8 +195,8 @@ func (service *Service) fetchTokenKey(ctx context.Context) {
 	command := newTokenKeyCommand()
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, retryInterval) == nil {
 		if result, err := service.executeCommand(ctx, command); err == nil {
-			service.guard.Update(result.GetRegistry())
 			service.tokens.setKey(result.GetTokenKey())
+			service.guard.Update(result.GetRegistry())
 			return
 		}
 	}

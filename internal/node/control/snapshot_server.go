@@ -70,7 +70,7 @@ func (server *snapshotServer) ListSnapshots(ctx context.Context, request *contro
 	}
 	result, err := server.service.executeSnapshotChange(ctx, &controlpb.SnapshotChange{})
 	if err != nil || !request.IncludesRetainedSizes || len(result.GetSnapshots().GetSnapshots()) == 0 {
-		return result.GetSnapshots(), err
+		return server.service.hideEarlierSnapshots(ctx, result.GetSnapshots()), err
 	}
 	list := result.Snapshots.CloneVT()
 	// Without a shard, the names are still useful.

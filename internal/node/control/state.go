@@ -195,6 +195,7 @@ func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand)
 	return &controlpb.CommandResult{
 		Session: record.Id, InodeRange: record.FirstInodeRange, WasAlreadyOpen: wasAlreadyOpen, UnfencedPredecessors: predecessors,
 		WasPreviousEvicted: slices.Contains(state.shared.EvictedSessions, opening.GetPrevious()),
+		TenantRoot:         access.FindTenant(state.registry, opening.GetCaller().GetTenant()).GetRoot(),
 	}
 }
 
@@ -281,8 +282,12 @@ func (state *state) lockMoves(store kv.Writer, ticket *controlpb.MoveTicket) con
 }
 
 // findMoveTicket returns the index of ticket in the queue, or -1. The ticket at index 0 holds the lock.
+// The sessions of each tenant have a queue of their own, so that they cannot delay the moves of others.
 func (state *state) findMoveTicket(ticket *controlpb.MoveTicket) int {
-	return slices.IndexFunc(state.shared.MoveQueue, func(queued *controlpb.MoveTicket) bool {
+	queue := slices.DeleteFunc(slices.Clone(state.shared.MoveQueue), func(queued *controlpb.MoveTicket) bool {
+		return state.getSessionTenant(queued.GetSession()) != state.getSessionTenant(ticket.GetSession())
+	})
+	return slices.IndexFunc(queue, func(queued *controlpb.MoveTicket) bool {
 		return queued.GetSession() == ticket.GetSession() && queued.GetTicket() == ticket.GetTicket()
 	})
 }

@@ -28,6 +28,9 @@ func (links remoteLinks) describeMismatch() string {
 		if remote.Entry.GetType() != links.expected.Type {
 			return fmt.Sprintf("its type is %#o, but its entry in directory %d says %#o", links.expected.Type, remote.Directory, remote.Entry.GetType())
 		}
+		if remote.Tenant != 0 && remote.Tenant != links.expected.Tenant {
+			return fmt.Sprintf("its tenant is %016x, but that of directory %d is %016x", links.expected.Tenant, remote.Directory, remote.Tenant)
+		}
 		hasParentEntry = hasParentEntry || remote.Directory == links.expected.RemoteParent
 	}
 	if !hasParentEntry {

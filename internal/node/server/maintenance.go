@@ -32,7 +32,8 @@ func (node *Node) startMaintenance() error {
 	shards := maintenanceShards{node.shards}
 	node.inspection = &fsck.Server{Replicas: shards}
 	fsckpb.RegisterInspectionServer(node.Services.Allow(pki.RoleAdmin, pki.RoleNode), node.inspection)
-	metapb.RegisterBulkReadServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), &bulkread.Server{View: node.inspection.ViewCurrent})
+	metapb.RegisterBulkReadServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin),
+		&bulkread.Server{View: node.inspection.ViewCurrent, GetSigner: node.control.GetSigner})
 	node.chunks.StartSweep(node.sweepChunks)
 	node.startAudit(shards)
 	node.Go(func(ctx context.Context) error {
@@ -115,13 +116,18 @@ func (shards maintenanceShards) Barrier(ctx context.Context, id volume.ShardID) 
 }
 
 func (shards maintenanceShards) Execute(ctx context.Context, id volume.ShardID, command *metapb.NamespaceCommand) (*metapb.NamespaceCommandResult, error) {
-	wrapped := &metapb.Command{Kind: &metapb.Command_Namespace{Namespace: command}}
-	result, err := shards.host.Execute(ctx, id, wrapped)
-	for syscall.Errno(result.GetErrno()) == syscall.EAGAIN && wait.Sleep(ctx, frozenRetryInterval) == nil {
-		result, err = shards.host.Execute(ctx, id, wrapped)
-	}
+	result, err := executeUnfrozen(ctx, shards.host, id, &metapb.Command{Kind: &metapb.Command_Namespace{Namespace: command}})
 	if err == nil && result.GetErrno() != 0 {
 		return nil, fmt.Errorf("shard %d refused the command: %w", id, syscall.Errno(result.Errno))
 	}
 	return result.GetNamespace(), err
+}
+
+// executeUnfrozen repeats command while the shard is frozen for a snapshot.
+func executeUnfrozen(ctx context.Context, host *shardserver.Host, id volume.ShardID, command *metapb.Command) (*metapb.CommandResult, error) {
+	result, err := host.Execute(ctx, id, command)
+	for syscall.Errno(result.GetErrno()) == syscall.EAGAIN && wait.Sleep(ctx, frozenRetryInterval) == nil {
+		result, err = host.Execute(ctx, id, command)
+	}
+	return result, err
 }

@@ -15,7 +15,8 @@ func (node *Node) startShards() error {
 	node.shards = shardserver.NewHost(shardserver.Options{
 		Node: node.ID, Region: node.Region, ClusterMap: node.ClusterMap, IsTrusted: node.isTrusted,
 		Services: node.Services, Pool: node.Pool, Mesh: node.Mesh, Logger: node.Logger, Metrics: node.Metrics,
-		Authenticate: node.control.Authenticate, IsShardFull: node.isShardFull, RetentionMode: node.Config.LeaseRetention, Fail: node.Fail,
+		Authenticate: node.control.Authenticate, GetSigner: node.control.GetSigner,
+		IsShardFull: node.isShardFull, RetentionMode: node.Config.LeaseRetention, Fail: node.Fail,
 	})
 	node.raftHost.RegisterShardFactory(node.shards.NewStateMachine)
 	node.OnDrain(node.shards.ReleaseRegionLease)

@@ -17,6 +17,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/statuspb"
 	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/scope"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/shard/snapshotread"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -34,7 +35,8 @@ func (node *Node) startSnapshots() error {
 	controlpb.RegisterSnapshotsServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), node.control.NewSnapshotServer())
 	node.Services.LimitCallRate(controlpb.Snapshots_ServiceDesc.ServiceName, maxSnapshotCallRate)
 	reads := &snapshotread.Server{ViewStored: node.viewStoredShard, ViewCurrent: node.inspection.ViewCurrent}
-	metapb.RegisterSnapshotReadServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), reads)
+	metapb.RegisterSnapshotReadServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin),
+		scope.SnapshotServer{SnapshotReadServer: reads, GetSigner: node.control.GetSigner})
 
 	var retainedSize atomic.Uint64
 	node.Go(func(ctx context.Context) error {

@@ -320,7 +320,9 @@ type RemoteEntry struct {
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Entry     *metapb.DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	// The highest ancestor of directory, or itself, that is reached without leaving the shard.
-	Top           uint64 `protobuf:"fixed64,3,opt,name=top,proto3" json:"top,omitempty"`
+	Top uint64 `protobuf:"fixed64,3,opt,name=top,proto3" json:"top,omitempty"`
+	// The label of directory, or 0 unless its tenant is active.
+	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,13 @@ func (x *RemoteEntry) GetTop() uint64 {
 	return 0
 }
 
+func (x *RemoteEntry) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
 // RemotelyLinkedInode has links, or a parent, that its own shard does not account for.
 type RemotelyLinkedInode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -386,6 +395,7 @@ type RemotelyLinkedInode struct {
 	RemoteLinkCount uint32 `protobuf:"varint,3,opt,name=remote_link_count,json=remoteLinkCount,proto3" json:"remote_link_count,omitempty"`
 	// The parent, if it is in another shard.
 	RemoteParent  uint64 `protobuf:"fixed64,4,opt,name=remote_parent,json=remoteParent,proto3" json:"remote_parent,omitempty"`
+	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +454,13 @@ func (x *RemotelyLinkedInode) GetRemoteLinkCount() uint32 {
 func (x *RemotelyLinkedInode) GetRemoteParent() uint64 {
 	if x != nil {
 		return x.RemoteParent
+	}
+	return 0
+}
+
+func (x *RemotelyLinkedInode) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
 	}
 	return 0
 }
@@ -796,16 +813,18 @@ const file_internal_pb_fsckpb_fsck_proto_rawDesc = "" +
 	"\x06totals\x18\x06 \x01(\v2\x11.kivo.fsck.TotalsR\x06totals\"A\n" +
 	"\aProblem\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\"n\n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"\x86\x01\n" +
 	"\vRemoteEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12\x10\n" +
-	"\x03top\x18\x03 \x01(\x06R\x03top\"\x90\x01\n" +
+	"\x03top\x18\x03 \x01(\x06R\x03top\x12\x16\n" +
+	"\x06tenant\x182 \x01(\x06R\x06tenant\"\xa8\x01\n" +
 	"\x13RemotelyLinkedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12*\n" +
 	"\x11remote_link_count\x18\x03 \x01(\rR\x0fremoteLinkCount\x12#\n" +
-	"\rremote_parent\x18\x04 \x01(\x06R\fremoteParent\"s\n" +
+	"\rremote_parent\x18\x04 \x01(\x06R\fremoteParent\x12\x16\n" +
+	"\x06tenant\x182 \x01(\x06R\x06tenant\"s\n" +
 	"\tFileChunk\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12/\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x19.kivo.meta.ChunkReferenceR\x05chunk\x12\x1f\n" +

@@ -160,6 +160,7 @@ func (m *RemoteEntry) CloneVT() *RemoteEntry {
 	r.Directory = m.Directory
 	r.Entry = m.Entry.CloneVT()
 	r.Top = m.Top
+	r.Tenant = m.Tenant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -180,6 +181,7 @@ func (m *RemotelyLinkedInode) CloneVT() *RemotelyLinkedInode {
 	r.Type = m.Type
 	r.RemoteLinkCount = m.RemoteLinkCount
 	r.RemoteParent = m.RemoteParent
+	r.Tenant = m.Tenant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -645,6 +647,14 @@ func (m *RemoteEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tenant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tenant))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.Top != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Top))
@@ -699,6 +709,14 @@ func (m *RemotelyLinkedInode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Tenant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tenant))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.RemoteParent != 0 {
 		i -= 8
@@ -1175,6 +1193,9 @@ func (m *RemoteEntry) SizeVT() (n int) {
 	if m.Top != 0 {
 		n += 9
 	}
+	if m.Tenant != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1196,6 +1217,9 @@ func (m *RemotelyLinkedInode) SizeVT() (n int) {
 	}
 	if m.RemoteParent != 0 {
 		n += 9
+	}
+	if m.Tenant != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2153,6 +2177,16 @@ func (m *RemoteEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Top = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			m.Tenant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2269,6 +2303,16 @@ func (m *RemotelyLinkedInode) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RemoteParent = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			m.Tenant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

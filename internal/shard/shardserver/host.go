@@ -15,6 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/shard/driver"
+	"github.com/kivane/kivo/internal/shard/scope"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
@@ -34,6 +35,8 @@ type Options struct {
 	Metrics    prometheus.Registerer
 	// Authenticate returns the session that token proves.
 	Authenticate func(ctx context.Context, token *metapb.SessionToken) (volume.SessionID, error)
+	// GetSigner returns the signer for the tenant that calls with ctx.
+	GetSigner func(ctx context.Context) scope.Signer
 	// IsTrusted reports whether a node is known to share this node's history.
 	IsTrusted func(volume.NodeID) bool
 	// IsShardFull reports whether a replica of the shard has no disk space for more metadata.

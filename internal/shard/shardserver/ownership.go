@@ -30,10 +30,10 @@ func (service *ownershipService) GetOwner(ctx context.Context, request *metapb.G
 	}
 	owner := &metapb.Owner{Location: location}
 	if inode := volume.InodeID(location.RecordInode); inode != ownership.DefaultInode {
-		owner.RecordPath = []byte(service.host.getPath(ctx, inode))
+		owner.RecordPath = []byte(service.host.GetPath(ctx, inode))
 	}
 	for _, retention := range location.Retentions {
-		owner.RetentionPaths = append(owner.RetentionPaths, []byte(service.host.getPath(ctx, volume.InodeID(retention.Root))))
+		owner.RetentionPaths = append(owner.RetentionPaths, []byte(service.host.GetPath(ctx, volume.InodeID(retention.Root))))
 	}
 	return owner, nil
 }
@@ -87,7 +87,7 @@ func (service *ownershipService) GetActivity(ctx context.Context, _ *metapb.GetA
 	paths := map[volume.InodeID][]byte{0: nil}
 	getPath := func(inode volume.InodeID) []byte {
 		if _, isKnown := paths[inode]; !isKnown {
-			paths[inode] = []byte(host.getPath(ctx, inode))
+			paths[inode] = []byte(host.GetPath(ctx, inode))
 		}
 		return paths[inode]
 	}
@@ -124,8 +124,8 @@ func (host *Host) locate(ctx context.Context, firstRegion volume.Region, request
 	return callShard(ctx, host, volume.InodeID(request.Inode).Shard(), firstRegion, request, (*shardsService).Locate, metapb.ShardsClient.Locate)
 }
 
-// getPath returns a path of inode for a report. A part that cannot be found is shown as an inode number.
-func (host *Host) getPath(ctx context.Context, inode volume.InodeID) string {
+// GetPath returns a path of inode for a report. A part that cannot be found is shown as an inode number.
+func (host *Host) GetPath(ctx context.Context, inode volume.InodeID) string {
 	var suffix string
 	var child volume.InodeID
 	for range posix.MaxDirectoryDepth {

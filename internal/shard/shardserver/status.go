@@ -92,7 +92,7 @@ func (host *Host) GetStatus(ctx context.Context, describeSession func(volume.Ses
 func (host *Host) getPathUntilDone(ctx context.Context, inode volume.InodeID) string {
 	found := make(chan string, 1)
 	if ctx.Err() == nil {
-		go func() { found <- host.getPath(ctx, inode) }()
+		go func() { found <- host.GetPath(ctx, inode) }()
 	}
 	select {
 	case inodePath := <-found:

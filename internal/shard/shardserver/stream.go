@@ -47,7 +47,7 @@ type metadataService struct {
 type clientStream struct {
 	host    *Host
 	session volume.SessionID
-	scope   volume.Scope
+	scope   streamScope
 	region  volume.Region
 	sender  *transport.Sender[*metapb.ServerMessage]
 	cancel  context.CancelCauseFunc
@@ -83,7 +83,7 @@ func (service *metadataService) Attach(server metapb.Metadata_AttachServer) erro
 	ctx, cancel := context.WithCancelCause(server.Context())
 	defer cancel(nil)
 	stream := &clientStream{
-		host: service.host, session: session, scope: transport.PeerIdentity(ctx).GetScope(), region: region, cancel: cancel,
+		host: service.host, session: session, scope: service.host.newStreamScope(ctx, session), region: region, cancel: cancel,
 		sender:      transport.NewSender(senderLimits, (*metapb.ServerMessage).SizeVT),
 		attachments: map[volume.ShardID]*driver.Attachment{},
 	}
@@ -129,6 +129,9 @@ func (stream *clientStream) receive(frame *metapb.ClientFrame, server metapb.Met
 		if frame.Heartbeat != nil {
 			stream.renew(frame.Heartbeat)
 		}
+		if tenant := stream.scope.tenant; tenant != nil {
+			tenant.AddGrants(frame.RangeGrants)
+		}
 		for position, request := range frame.Requests {
 			stream.serve(request, position < maxInlineCount && request.GetReadDirectory() == nil)
 		}
@@ -142,10 +145,9 @@ func (stream *clientStream) serve(request *metapb.Request, mayRunInline bool) {
 		stream.sendResponse(&metapb.Response{Id: request.Id, Status: metapb.Status_STATUS_UNAVAILABLE})
 		return
 	}
-	if !stream.admitRequest(request) {
+	if stream.host.refuseGrowthIfFull(request); !stream.admitRequest(attachment, request) {
 		return
 	}
-	stream.host.refuseGrowthIfFull(request)
 	if mayRunInline {
 		attachment.Serve(request)
 	} else {
@@ -199,6 +201,9 @@ func (stream *clientStream) renew(heartbeat *metapb.Heartbeat) {
 }
 
 func (stream *clientStream) send(message *metapb.ServerMessage) {
+	if tenant := stream.scope.tenant; tenant != nil {
+		message = tenant.FilterMessage(message)
+	}
 	stream.sendMu.Lock()
 	defer stream.sendMu.Unlock()
 	if !stream.isOverflowed && stream.sender.TrySend(message) != nil {

@@ -14,6 +14,7 @@ func (state *State) PredictCreate(store kv.Writer, operation *metapb.Operation, 
 	context := &namespace.Context{
 		Shard: state.shard, Version: state.Version, Time: now, Presence: state.presence,
 		Session: volume.SessionID(operation.Session), Sequence: operation.Sequence,
+		Tenants: state.Tenants, Tenant: volume.TenantID(operation.Tenant),
 	}
 	return namespace.PredictCreate(context, store, operation.GetNamespace().GetWrite())
 }

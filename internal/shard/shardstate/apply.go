@@ -43,7 +43,7 @@ type Outcome struct {
 	// Created lists the new inodes.
 	Created    []*metapb.Attributes
 	LockEvents []LockEvent
-	// IsUnfrozen means that the entry ended the freeze of a snapshot, so the operations that it blocked can apply.
+	// IsUnfrozen means that the entry ended the freeze of a snapshot or changed a quota, so the operations that they blocked may apply.
 	IsUnfrozen bool
 }
 
@@ -107,7 +107,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	if !isAccepted {
 		apply.Disposition = Refused
 	}
-	apply.IsUnfrozen = wasFrozen && !state.Snapshots.IsFrozen()
+	apply.IsUnfrozen = wasFrozen && !state.Snapshots.IsFrozen() || len(entry.GetCommand().GetTenant().GetSettings()) > 0
 	apply.finishChanges()
 	apply.updateWriteRights()
 	apply.updateTombstones()
@@ -200,6 +200,9 @@ func (apply *application) applyCommand(command *metapb.Command) *metapb.CommandR
 	case *metapb.Command_Snapshot:
 		snapshot, errno := namespace.ApplySnapshotCommand(apply.newNamespaceContext(), apply.store, kind.Snapshot)
 		result.Snapshot, result.Errno = snapshot, uint32(errno)
+	case *metapb.Command_Tenant:
+		tenant, errno := namespace.ApplyTenantCommand(apply.newNamespaceContext(), apply.store, kind.Tenant)
+		result.Tenant, result.Errno = tenant, uint32(errno)
 	case *metapb.Command_SetRecord:
 		result.Errno = uint32(apply.applySetRecord(kind.SetRecord))
 	case *metapb.Command_Fence:
@@ -223,6 +226,14 @@ func (apply *application) fence(session volume.SessionID) {
 	}
 }
 
+// getTenant returns the tenant of the certificate that the entry's operation came from, or 0.
+func (apply *application) getTenant() volume.TenantID {
+	if !apply.Version.HasAccessControl() {
+		return 0
+	}
+	return volume.TenantID(apply.entry.GetOperation().GetTenant())
+}
+
 func (apply *application) newNamespaceContext() *namespace.Context {
 	return &namespace.Context{
 		Shard:     apply.shard,
@@ -233,5 +244,7 @@ func (apply *application) newNamespaceContext() *namespace.Context {
 		Observer:  apply,
 		Presence:  apply.presence,
 		Snapshots: apply.Snapshots,
+		Tenants:   apply.Tenants,
+		Tenant:    apply.getTenant(),
 	}
 }

@@ -15,6 +15,10 @@ func (apply *application) applyLockOperation(session volume.SessionID, operation
 		return &metapb.LockResult{}
 	}
 	inode, context := volume.InodeID(operation.GetInode()), apply.newLockContext()
+	if tenant := apply.getTenant(); tenant != 0 && (!apply.Tenants.IsActive(tenant) || namespace.IsForeign(apply.store, tenant, uint64(inode)) ||
+		operation.GetClaim() != lockrange.None && !apply.hasInode(inode)) {
+		return &metapb.LockResult{Error: "the file does not belong to the certificate's tenant"}
+	}
 	var directory volume.InodeID
 	var isDelegable bool
 	if apply.Version >= volume.ClusterVersion2 && lock.IsDelegable(operation) {

@@ -34,6 +34,7 @@ type State struct {
 	Version     volume.ClusterVersion
 	History     *History
 	Snapshots   *namespace.Catalog
+	Tenants     *namespace.Tenants
 
 	shard         volume.ShardID
 	isInitialized bool
@@ -76,6 +77,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		Version:       clusterVersion,
 		History:       loadHistory(store),
 		Snapshots:     namespace.LoadCatalog(store),
+		Tenants:       namespace.LoadTenants(store),
 		shard:         shard,
 		isInitialized: isInitialized,
 		sessions:      map[volume.SessionID]*sessionResults{},

@@ -36,7 +36,7 @@ func (access *volumeAccess) checkAccess(inode *client.Attributes, bits uint32) e
 }
 
 func (access *volumeAccess) openDirectory(path string, inode client.Inode) *volumeDirectory {
-	return &volumeDirectory{displayPath: displayPath(path), volumeAccess: access, inode: inode, isRoot: inode == client.RootInode}
+	return &volumeDirectory{displayPath: displayPath(path), volumeAccess: access, inode: inode, isRoot: inode == access.inodes.GetRoot()}
 }
 
 // volumeDirectory is accessed through a client.

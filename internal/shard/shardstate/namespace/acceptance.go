@@ -23,6 +23,9 @@ func PredictCreate(ctx *Context, store kv.Writer, write *metapb.Write) *metapb.A
 	if errno != 0 || target.directory == nil {
 		return nil
 	}
+	if label := target.file.Attributes.Tenant; m.Tenant != 0 && label != uint64(m.Tenant) || !m.Tenants.hasInodeHeadroom(label) {
+		return nil
+	}
 	changeAttributes(target.file.Attributes, write.Attributes)
 	return target.file.Attributes
 }

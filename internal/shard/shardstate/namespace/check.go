@@ -39,6 +39,7 @@ type checker struct {
 	tops      map[volume.InodeID]volume.InodeID
 	inodes    inodePage
 	snapshots *Catalog
+	tenants   tenantCheck
 	// isUnconfirmed marks the chunks that need not have a copy yet.
 	isUnconfirmed map[chunkID]bool
 	// The sums over all inodes, to compare with the tables' sizes.
@@ -50,6 +51,7 @@ type checker struct {
 func CheckShard(store kv.Reader, shard volume.ShardID, emit func(*fsckpb.Findings) error) error {
 	c := &checker{store: store, shard: shard, emit: emit, part: &fsckpb.Findings{}, tops: map[volume.InodeID]volume.InodeID{}}
 	c.isUnconfirmed, c.snapshots = getUnconfirmedChunks(store), LoadCatalog(store)
+	c.tenants = tenantCheck{LoadTenants(store), map[uint64]*metapb.TenantRow{}}
 	usage := GetUsage(store)
 	c.checkTree(usage.InodeCount)
 	queues := c.checkQueues(usage)
@@ -58,6 +60,7 @@ func CheckShard(store kv.Reader, shard volume.ShardID, emit func(*fsckpb.Finding
 	c.checkLocks(queues.claimCount + c.uploadLockCount)
 	c.checkContent(usage, queues.erasedRanges)
 	c.checkRetention()
+	c.checkTenantRows()
 	c.part.Totals = &fsckpb.Totals{Usage: usage, DirectoryCount: c.directoryCount}
 	c.flush()
 	return c.err
@@ -186,6 +189,7 @@ func (c *checker) checkInode(record *inodeRecord, links []link) {
 			c.report(record.id(), "the directory has link count %d and parent %d", attributes.LinkCount, attributes.Parent)
 		}
 	}
+	c.checkLabel(record, links)
 	c.checkLinks(record, links, expectedLinkCount)
 }
 
@@ -199,6 +203,7 @@ func (c *checker) checkLinks(record *inodeRecord, links []link, expectedCount ui
 		c.report(record.id(), "%d entries of its shard and %d of others name it, but its link count requires %d", len(links), record.RemoteLinkCount, expectedCount)
 	}
 	remote := &fsckpb.RemotelyLinkedInode{Inode: uint64(record.id()), Type: record.fileType(), RemoteLinkCount: record.RemoteLinkCount}
+	remote.Tenant = record.Attributes.Tenant
 	switch parent := volume.InodeID(record.Attributes.Parent); {
 	case parent == 0:
 	case parent.Shard() != c.shard:
@@ -228,7 +233,9 @@ func (c *checker) checkDirectoryEntries(directory *inodeRecord) {
 		if volume.InodeID(entry.Inode).Shard() != c.shard {
 			entry.Name = slices.Clone(key[len(prefix):])
 			part := c.addRow()
-			part.RemoteEntries = append(part.RemoteEntries, &fsckpb.RemoteEntry{Directory: uint64(directory.id()), Entry: entry, Top: uint64(top)})
+			part.RemoteEntries = append(part.RemoteEntries, &fsckpb.RemoteEntry{
+				Directory: uint64(directory.id()), Entry: entry, Top: uint64(top), Tenant: c.tenants.getActiveLabel(directory.Attributes),
+			})
 		}
 	})
 	c.entryCount += entryCount

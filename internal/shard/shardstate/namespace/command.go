@@ -108,6 +108,7 @@ func (m *mutation) removeOrphan(item *metapb.QueueItem, reclaimBudget int) (dele
 	}
 	m.deleteRow(makeInodeKey(inode))
 	m.editUsage().InodeCount--
+	m.addTenantUsage(record.Attributes.Tenant, -int64(record.ChargedSize), -1)
 	m.dequeue(item)
 	m.Observer.AfterRemove(inode)
 	return len(editor.undo.Changes)

@@ -45,6 +45,7 @@ func loadInode(store kv.Reader, inode volume.InodeID) *inodeRecord {
 // saveInode gives record to the store. A caller that changes it again must save it again before anything reads the inode.
 func (m *mutation) saveInode(record *inodeRecord) {
 	m.preserveInode(record)
+	m.chargeSize(record)
 	record.Attributes.AllocatedSize = min(record.StoredSize, record.Attributes.Size)
 	kv.Put(m.store, makeInodeKey(record.id()), record)
 }

@@ -20,6 +20,8 @@ type mutation struct {
 	usage          *metapb.Usage
 	isUsageChanged bool
 	checker        claimChecker
+	// isAwaitingCeiling is set if a quota has blocked the operation, which then waits in no queue.
+	isAwaitingCeiling bool
 }
 
 func newMutation(ctx *Context, store kv.Writer) *mutation {
@@ -66,6 +68,7 @@ func (m *mutation) createInode(record *inodeRecord) {
 	m.saveInode(record)
 	m.Presence.add(makeInodeKey(record.id()))
 	m.editUsage().InodeCount++
+	m.addTenantUsage(record.Attributes.Tenant, 0, 1)
 }
 
 // touchInode records a change of the inode key.

@@ -65,6 +65,9 @@ type Context struct {
 	Presence *PresenceFilter
 	// Snapshots may be nil if the store has never had any.
 	Snapshots *Catalog
+	// Tenants may be nil if the store has never had any. Tenant is that of the operation's certificate, or 0.
+	Tenants *Tenants
+	Tenant  volume.TenantID
 }
 
 // Initialize writes the initial state of a shard.
@@ -80,7 +83,7 @@ func Initialize(store kv.Writer, shard volume.ShardID) {
 }
 
 // Apply executes a client's operation. A blocked operation met an intent, an
-// unconfirmed upload, a waiter or the freeze of a snapshot; it has no result and must be proposed again.
+// unconfirmed upload, a waiter, the ceiling of a quota or the freeze of a snapshot; it has no result and must be proposed again.
 func Apply(ctx *Context, store kv.Writer, operation *metapb.NamespaceOperation) (result *metapb.NamespaceResult, isBlocked bool) {
 	if ctx.Snapshots.IsFrozen() && operation.GetConfirmUpload() == nil {
 		return nil, true
@@ -93,11 +96,15 @@ func Apply(ctx *Context, store kv.Writer, operation *metapb.NamespaceOperation) 
 	if m.usage.WaiterCount > 0 {
 		m.checker.class = getWaitClass(operation)
 	}
-	result = m.applyOperation(operation)
+	if errno := m.checkScope(operation); errno != 0 {
+		result = &metapb.NamespaceResult{Errno: uint32(errno)}
+	} else {
+		result = m.applyOperation(operation)
+	}
 	if isBlocked = result.Errno == uint32(errBlocked); isBlocked {
 		result = nil
 	}
-	if isQueued := isBlocked && ctx.QueuesIfBlocked; isQueued || m.checker.waiter != nil {
+	if isQueued := isBlocked && ctx.QueuesIfBlocked && !m.isAwaitingCeiling; isQueued || m.checker.waiter != nil {
 		m.updateWaiter(isQueued, getWaitClass(operation))
 	}
 	m.saveUsage()
@@ -106,8 +113,9 @@ func Apply(ctx *Context, store kv.Writer, operation *metapb.NamespaceOperation) 
 
 func (m *mutation) applyOperation(operation *metapb.NamespaceOperation) *metapb.NamespaceResult {
 	result := &metapb.NamespaceResult{}
-	errno := syscall.EINVAL
+	errno := m.checkQuota(operation)
 	switch {
+	case errno != 0:
 	case operation.GetWrite() != nil:
 		errno = m.applyWrite(operation.GetWrite(), result)
 	case operation.GetConfirmUpload() != nil:
@@ -122,9 +130,12 @@ func (m *mutation) applyOperation(operation *metapb.NamespaceOperation) *metapb.
 		errno = m.applyBatch(operation.GetBatch(), result)
 	case operation.GetKeepAlive() != nil:
 		m.applyKeepAlive(operation.GetKeepAlive())
-		errno = 0
 	case operation.GetNoSpace() != nil:
 		errno = syscall.ENOSPC
+	case m.Tenant != 0 && (operation.GetRefusal() == uint32(syscall.EAGAIN) || operation.GetRefusal() == uint32(syscall.ENOENT)):
+		errno = syscall.Errno(operation.GetRefusal())
+	default:
+		errno = syscall.EINVAL
 	}
 	result.Errno = uint32(errno)
 	return result

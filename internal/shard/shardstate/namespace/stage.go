@@ -47,6 +47,9 @@ func (s *stage) build(result *metapb.NamespaceResult) syscall.Errno {
 		return errno
 	}
 	changes := slices.DeleteFunc(posix.DeriveLinkChanges(s.steps), func(change posix.LinkChange) bool { return !s.isLocal(change.Inode) })
+	if errno := s.checkLabels(changes, result); errno != 0 {
+		return errno
+	}
 	permissionErrno := s.checkPermissions(changes)
 	for _, change := range changes {
 		// A conflict comes first, because the permissions of a locked inode are undecided.
@@ -178,6 +181,9 @@ func (s *stage) changeLinks(change posix.LinkChange) syscall.Errno {
 		}
 		record = s.newInode(s.transaction.NewInode)
 		s.created = record
+		if s.Version.HasAccessControl() {
+			record.Attributes.Tenant = s.transaction.Tenant // The shard of the directory takes that one's label instead.
+		}
 	case record == nil || record.Attributes.LinkCount == 0:
 		return syscall.ENOENT
 	case change.To != 0 && change.FileType != record.fileType():
@@ -284,6 +290,7 @@ func (s *stage) changeDirectories() syscall.Errno {
 		}
 		if s.created != nil {
 			posix.InheritGroup(directory.Attributes, s.created.Attributes)
+			s.created.Attributes.Tenant = directory.Attributes.Tenant
 		}
 		s.accountEntry(directory, s.entries[position].Type, step.Type)
 		s.directories = append(s.directories, directory)
@@ -310,8 +317,9 @@ func (s *stage) checkAncestors(change posix.LinkChange) syscall.Errno {
 		if record = s.getRecord(parent); record != nil && parent == change.Inode {
 			return syscall.EINVAL
 		}
-		// Like parent checks, the claims end below the old parent or the root.
-		needsClaims = needsClaims && parent != change.From && parent != volume.RootInode
+		// Like parent checks, the claims end below the old parent or the root, which for a tenant is its own.
+		needsClaims = needsClaims && parent != change.From && parent != volume.RootInode &&
+			(s.Tenant == 0 || record != nil && record.Attributes.Tenant == uint64(s.Tenant) && !s.Tenants.isRoot(record.Attributes))
 		key := volume.SubtreeKey(parent)
 		if needsClaims && !slices.ContainsFunc(s.claims, func(held claim) bool { return held.key == key }) {
 			if errno := s.addClaims(claim{key: key, isShared: true}); errno != 0 {

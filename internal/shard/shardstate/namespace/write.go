@@ -169,16 +169,19 @@ func (m *mutation) findWriteTarget(write *metapb.Write, result *metapb.Namespace
 	return writeTarget{file: file}, errno
 }
 
-// loadOperand loads the inode of the predecessor's result if there is one, and otherwise inode.
-func (m *mutation) loadOperand(inode uint64) (*inodeRecord, syscall.Errno) {
-	if m.Predecessor.GetInode() != 0 {
-		inode = m.Predecessor.Inode
-	}
-	if record := loadInode(m.store, volume.InodeID(inode)); record != nil {
+// selectOperand returns the inode of the predecessor's result if there is one, and otherwise named.
+func (m *mutation) selectOperand(named uint64) volume.InodeID {
+	return volume.InodeID(cmp.Or(m.Predecessor.GetInode(), named))
+}
+
+// loadOperand loads the inode of selectOperand.
+func (m *mutation) loadOperand(named uint64) (*inodeRecord, syscall.Errno) {
+	inode := m.selectOperand(named)
+	if record := loadInode(m.store, inode); record != nil {
 		return record, 0
 	}
 	// An intent may be about to create the inode.
-	if errno := m.checkClaims(nil, newExclusiveClaim(volume.InodeKey(volume.InodeID(inode)))); errno != 0 {
+	if errno := m.checkClaims(nil, newExclusiveClaim(volume.InodeKey(inode))); errno != 0 {
 		return nil, errno
 	}
 	return nil, syscall.ESTALE
@@ -222,6 +225,7 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 	}
 	file := m.newInode(&metapb.Attributes{Inode: write.Inode, Mode: syscall.S_IFREG | create.Mode&permissionBits, Uid: create.Uid, Gid: create.Gid})
 	posix.InheritGroup(directory.Attributes, file.Attributes)
+	file.Attributes.Tenant = directory.Attributes.Tenant
 	if isReplaced {
 		file.FirstParent = create.Directory
 		return writeTarget{file: file, isNew: true}, 0

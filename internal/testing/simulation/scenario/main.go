@@ -121,11 +121,17 @@ func (run *scenario) runPhases(seed uint64) {
 		run.startActors(machine)
 	}
 	snapshots := run.startSnapshots(seed)
+	tenants, err := run.startTenants(seed)
+	if err != nil {
+		run.reportViolation("create the tenant's tree: %v", err)
+		return
+	}
 	run.injectFaults()
 	run.trace("all faults have ended")
 	run.admin.process.Go(run.trustUnconfirmableDisks)
 	snapshots.stopTasks()
-	err := cmp.Or(run.checkProgress(), run.admin.checkCluster(), run.admin.checkVersion(volume.LatestClusterVersion))
+	tenants.stopTasks()
+	err = cmp.Or(run.checkProgress(), run.admin.checkCluster(), run.admin.checkVersion(volume.LatestClusterVersion), tenants.checkTenant())
 	if err == nil {
 		err = snapshots.checkSnapshots()
 	}

@@ -133,6 +133,9 @@ func (client *Client) GetAttributes(ctx context.Context, inode volume.InodeID) (
 	return attributes, nil
 }
 
+// GetRoot implements txn.Backend.
+func (*Client) GetRoot() volume.InodeID { return volume.RootInode }
+
 // GetUsage implements txn.Backend.
 func (client *Client) GetUsage(_ context.Context, shard volume.ShardID) (*metapb.Usage, error) {
 	return namespace.GetUsage(client.volume.snapshot(shard)), nil

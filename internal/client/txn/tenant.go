@@ -1,0 +1,42 @@
+package txn
+
+import (
+	"context"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// assignmentRetryDelay is the time between the attempts of an operation in a tree that is becoming a tenant.
+const assignmentRetryDelay = 100 * time.Millisecond
+
+// selectTenant returns the label that the participants of transaction compare their inodes with. A wrong one costs a retry.
+func (state *contention) selectTenant(transaction *metapb.Transaction) uint64 {
+	if state.tenant != nil {
+		return *state.tenant
+	}
+	if len(transaction.Entries) == 0 {
+		return 0
+	}
+	return state.backend.PeekAttributes(volume.InodeID(transaction.Entries[0].Directory)).GetTenant()
+}
+
+// isRepeatable reports whether conflict, which may be nil, is no proof that the operation crosses the boundary of a tenant.
+func isRepeatable(conflict *metapb.TenantConflict) bool {
+	return conflict != nil && (conflict.DirectoryTenant != nil || conflict.IsTransient)
+}
+
+// resolveTenantConflict prepares the attempt after a repeatable conflict.
+func (state *contention) resolveTenantConflict(ctx context.Context, conflict *metapb.TenantConflict) error {
+	state.releaseReservation()
+	isFirstReport := conflict.DirectoryTenant != nil && state.tenant == nil
+	if conflict.DirectoryTenant != nil {
+		state.tenant = conflict.DirectoryTenant
+	}
+	if !isFirstReport && wait.Sleep(ctx, assignmentRetryDelay) != nil {
+		return ctx.Err()
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package namespace
+
+import (
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// An operation whose caller still waits must fit the shard's ceiling. One whose call has returned must not fail, so the
+// client buffers only within a WriteAllowance, and apply admits it beyond the ceiling.
+const (
+	// An allowance is at most 1/allowanceDivisor of the limit, but that bound lies between these sizes, in bytes.
+	allowanceDivisor                     = 32
+	minAllowanceBound, maxAllowanceBound = 1 << 20, 128 << 20
+	// graceAllowanceCount allowances beyond the limit, a shard refuses buffered growth too. That stops a client that ignores them.
+	graceAllowanceCount = 256
+	// A replica accepts a create before its commit only while the ceiling admits minInodeHeadroom more.
+	// graceInodeCount is for those creates what graceAllowanceCount is for bytes.
+	minInodeHeadroom, graceInodeCount = 128, 1 << 16
+)
+
+func getAllowanceBound(limit uint64) uint64 {
+	return min(max(limit/allowanceDivisor, minAllowanceBound), maxAllowanceBound)
+}
+
+// GetWriteAllowance returns the allowance for a file, or for a new file in a directory. It is nil without a limit on bytes.
+func (tenants *Tenants) GetWriteAllowance(store kv.Reader, inode volume.InodeID) *metapb.WriteAllowance {
+	if tenants.IsEmpty() {
+		return nil
+	}
+	attributes, _ := GetAttributes(store, inode)
+	row := tenants.GetRow(attributes.GetTenant())
+	share := row.GetSettings().GetBytes()
+	if share == nil {
+		return nil
+	}
+	size := min(share.Ceiling-min(share.Ceiling, row.ByteCount), getAllowanceBound(share.Limit))
+	return &metapb.WriteAllowance{Tenant: attributes.Tenant, Size: size, FileSize: attributes.Size}
+}
+
+func (tenants *Tenants) hasInodeHeadroom(label uint64) bool {
+	row := tenants.GetRow(label)
+	share := row.GetSettings().GetInodes()
+	return share == nil || row.InodeCount+minInodeHeadroom <= share.Ceiling
+}
+
+// setBaseline completes share, which replaces previous. Either may be nil.
+func setBaseline(share, previous *metapb.QuotaShare, usage uint64) {
+	if share == nil {
+		return
+	}
+	if share.Baseline = usage; share.Limit == previous.GetLimit() {
+		share.Baseline = previous.GetBaseline()
+	}
+}
+
+// growth is an upper bound on what an operation adds to the usage of a label.
+type growth struct {
+	label                 uint64
+	byteCount, inodeCount uint64
+	// isAccepted is set if the client's call has returned.
+	isAccepted bool
+}
+
+// checkQuota fails an operation that exceeds a limit with EDQUOT, and blocks one that only exceeds a ceiling.
+func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errno {
+	if m.Tenants.IsEmpty() {
+		return 0
+	}
+	added := m.estimateGrowth(operation)
+	row := m.Tenants.GetRow(added.label)
+	if row == nil {
+		return 0
+	}
+	bytes, inodes := row.Settings.Bytes, row.Settings.Inodes
+	byteErrno := checkShare(bytes, row.ByteCount, added.byteCount, added.isAccepted, graceAllowanceCount*getAllowanceBound(bytes.GetLimit()))
+	inodeErrno := checkShare(inodes, row.InodeCount, added.inodeCount, added.isAccepted, graceInodeCount)
+	if byteErrno == 0 && inodeErrno == 0 {
+		return 0
+	}
+	// A refusal is a demand too, since the maximum may be outdated. The smallest demand is the likeliest to fit.
+	row = m.editTenantRow(added.label, row)
+	if byteErrno != 0 && (row.ByteDemand == 0 || added.byteCount < row.ByteDemand) {
+		row.ByteDemand = added.byteCount
+	}
+	if inodeErrno != 0 {
+		row.InodeDemand = added.inodeCount
+	}
+	m.saveTenantRow(row)
+	if byteErrno == syscall.EDQUOT || inodeErrno == syscall.EDQUOT {
+		return syscall.EDQUOT
+	}
+	m.isAwaitingCeiling = true
+	return errBlocked
+}
+
+func checkShare(share *metapb.QuotaShare, usage, added uint64, isAccepted bool, grace uint64) syscall.Errno {
+	switch total := usage + added; {
+	case share == nil || added == 0 || total <= share.Ceiling:
+		return 0
+	case isAccepted && total <= max(share.Limit, share.Baseline)+grace:
+		return 0
+	case total <= share.Maximum:
+		return errBlocked
+	}
+	return syscall.EDQUOT
+}
+
+func (m *mutation) estimateGrowth(operation *metapb.NamespaceOperation) growth {
+	if transaction := operation.GetTransaction(); m.isLocal(volume.InodeID(transaction.GetNewInode().GetInode())) && len(transaction.Entries) > 0 {
+		step := transaction.Entries[0]
+		if m.isLocal(volume.InodeID(step.GetDirectory())) {
+			return m.estimateNewInode(step.Directory, step.Name)
+		}
+		return growth{label: transaction.Tenant, inodeCount: 1}
+	}
+	write := operation.GetWrite()
+	var added growth
+	var size uint64
+	if create := write.GetCreate(); create != nil {
+		added = m.estimateNewInode(create.Directory, create.Name)
+		added.isAccepted = m.AcceptanceIndex != 0
+	} else if write != nil && changesContent(write) {
+		attributes, _ := GetAttributes(m.store, m.selectOperand(write.Inode))
+		added, size = growth{label: attributes.GetTenant(), isAccepted: write.Fence.GetIsBuffered()}, attributes.GetSize()
+	}
+	// A larger file fails with EFBIG.
+	if finalSize := getFinalSize(size, write); finalSize > size && finalSize <= volume.MaxFileSize {
+		added.byteCount = finalSize - size
+	}
+	return added
+}
+
+// estimateNewInode counts no inode if the name exists, so that the operation fails or binds as it does without a quota.
+func (m *mutation) estimateNewInode(directory uint64, name []byte) growth {
+	attributes, _ := GetAttributes(m.store, volume.InodeID(directory))
+	added := growth{label: attributes.GetTenant()}
+	if m.Tenants.GetRow(added.label).GetSettings().GetInodes() != nil && loadEntry(m.store, volume.InodeID(directory), string(name)).Inode == 0 {
+		added.inodeCount = 1
+	}
+	return added
+}
+
+// getFinalSize returns the size of a file of size bytes after write, which may be nil.
+func getFinalSize(size uint64, write *metapb.Write) uint64 {
+	if write != nil && write.TruncateSize != nil {
+		size = *write.TruncateSize
+	}
+	if !write.GetAllocation().GetKeepsSize() {
+		size = max(size, write.GetAllocation().GetEnd())
+	}
+	for _, extent := range write.GetExtents() {
+		size = max(size, extent.GetOffset()+uint64(extent.GetLength()))
+	}
+	for _, extent := range write.GetAppends() {
+		size += uint64(extent.GetLength())
+	}
+	return size
+}
