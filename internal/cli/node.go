@@ -37,7 +37,7 @@ Data moves only between the nodes of one region, and keeps three copies througho
 	command.AddCommand(
 		newNodeListCommand(global), newNodeAddCommand(global), newNodeResumeCommand(global), newNodeOutTimeoutCommand(global),
 		newNodeCompareCommand(global), newNodeTrustDiskCommand(global),
-		newNodeMarkCopyCommand(global), newNodeNewHistoryCommand(global), newNodeStampHistoryCommand(global),
+		newNodeMarkCopyCommand(global),
 		newNodeDrainCommand(global, "drain", "Move all data off a node", "is drained and can be stopped", (*membership.Client).DrainNode),
 		newNodeDrainCommand(global, "remove", "Drain a node, live or dead, and remove it permanently",
 			"is removed and exits: disable its service and delete its data directory", newNodeRemover(global)),
@@ -142,8 +142,8 @@ share of the region's data.`,
 				address = net.JoinHostPort(strings.Trim(address, "[]"), defaultNodePort)
 			}
 			node := client.NewNode(region, settings.Name, address)
-			// A restored map lacks the nodes that were added after the backup, whose certificates stay valid for their IDs.
-			// The cluster file may have been restored too, and only the random gap then avoids those IDs.
+			// The map of an old disk that was trusted lacks the nodes that were added later, whose certificates stay valid for their IDs.
+			// The cluster file may be old too, and only the random gap then avoids those IDs.
 			for _, member := range directory.Cluster.AddedNodes {
 				node.Id = max(node.Id, uint32(member.ID)+1)
 			}

@@ -13,16 +13,14 @@ import (
 	"github.com/kivane/kivo/internal/tools/netsim"
 )
 
-func TestDiscoveryUsesOnlyValidResponsesOfThisClusterAndHistory(t *testing.T) {
+func TestDiscoveryUsesOnlyValidResponsesOfThisCluster(t *testing.T) {
 	for name, test := range map[string]struct {
 		isForeign     bool
-		history       string
 		node          *clusterpb.Node
 		expectedError string
 	}{
 		"valid":           {node: &clusterpb.Node{Id: 9, Name: "added", Region: 1, Address: "added:7400"}},
 		"foreign_cluster": {isForeign: true, expectedError: "x509"},
-		"other_history":   {history: "restored", expectedError: "missed a restore"},
 		"invalid_region":  {node: &clusterpb.Node{Id: 9, Name: "added", Region: 3, Address: "added:7400"}, expectedError: "region index 3"},
 		"invalid_address": {node: &clusterpb.Node{Id: 9, Name: "added", Address: "added"}, expectedError: "expected HOST:PORT"},
 	} {
@@ -35,7 +33,6 @@ func TestDiscoveryUsesOnlyValidResponsesOfThisClusterAndHistory(t *testing.T) {
 				}
 				settings, err := config.LoadNode(provision.GetNodePath(directory.Path, "west-node-0"))
 				require.NoError(t, err)
-				settings.Cluster.History = test.history
 				serverEndpoint, err := NewEndpoint(settings.Connection)
 				require.NoError(t, err)
 				server, listener := NewServer(serverEndpoint), nodes.network.NewHost("discovery", "west").Listen("discovery:7400")

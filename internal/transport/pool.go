@@ -74,7 +74,7 @@ func NewPool(endpoint Endpoint, getMap MapSource) *Pool {
 }
 
 func newCallHeaders(cluster *config.Cluster) callHeaders {
-	return callHeaders{protocolHeader: ProtocolVersion, fingerprintHeader: formatFingerprintHeader(cluster)}
+	return callHeaders{protocolHeader: ProtocolVersion, fingerprintHeader: cluster.Fingerprint()}
 }
 
 // Get returns a connection to node without blocking. Calls on it fail with

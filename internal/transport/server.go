@@ -27,7 +27,6 @@ const (
 type Server struct {
 	grpc        *grpc.Server
 	fingerprint string
-	history     string
 	// roles and callCosts are indexed by service name, and streams by full method name. They are immutable once Serve is called.
 	roles     map[string][]pki.Role
 	callCosts map[string]int
@@ -42,8 +41,8 @@ type Server struct {
 // NewServer returns a server with no services.
 func NewServer(endpoint Endpoint) *Server {
 	server := &Server{
-		fingerprint: endpoint.Cluster.Fingerprint(), history: endpoint.Cluster.History,
-		roles: map[string][]pki.Role{}, callCosts: map[string]int{}, streams: map[string]streamMethod{},
+		fingerprint: endpoint.Cluster.Fingerprint(),
+		roles:       map[string][]pki.Role{}, callCosts: map[string]int{}, streams: map[string]streamMethod{},
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.grpc = grpc.NewServer(
@@ -120,8 +119,9 @@ func (server *Server) authorizeCall(ctx context.Context, method string) error {
 	if version := getHeader(ctx, protocolHeader); version != ProtocolVersion {
 		return status.Errorf(codes.FailedPrecondition, "caller uses protocol version %q, but this node supports version %s", version, ProtocolVersion)
 	}
-	if err := server.checkFingerprintHeader(ctx); err != nil {
-		return err
+	if fingerprint := getHeader(ctx, fingerprintHeader); fingerprint != server.fingerprint {
+		return status.Errorf(codes.FailedPrecondition,
+			"the caller's cluster file (fingerprint %q) differs from this node's (%q) in more than addresses", fingerprint, server.fingerprint)
 	}
 	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
 	if err := server.admitCall(ctx, service); err != nil {

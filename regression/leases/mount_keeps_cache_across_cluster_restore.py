@@ -1,4 +1,4 @@
-"""Trigger: the whole cluster is restored as docs/runbook.md describes, from copies of stopped nodes, while the mounts keep running.
+"""Trigger: the whole cluster is restored from copies of stopped nodes, while the mounts keep running.
 Expected: after a new save on east, an open on west reads it, or the old mounts fail with an error.
 Actual: west keeps reading the content that the restore discarded, because its cache prefers the higher log index.
 With --control the nodes restart on their current disks.

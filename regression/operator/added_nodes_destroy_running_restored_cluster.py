@@ -1,9 +1,9 @@
 """Trigger: a node is added to each region after a backup. All nodes stop, the initial ones are restored and are healthy, and files are saved.
 Then the added nodes start again, as after a reboot of their hosts.
-Expected: a node that missed the restore is ignored (runbook, "Restore the whole cluster"), and the files stay readable.
+Expected: a node that missed the restore is ignored, and the files stay readable.
 Actual: the running, healthy nodes take their own disks for old copies and discard every replica.
-The control leaves the added nodes stopped. --restore-configuration also restores each initial node's cluster.yaml.
-With --staggered, the last added node starts after the others. --expect-healthy then wipes the added nodes, and checks the status.
+The control leaves the added nodes stopped. Each initial node also gets its old cluster.yaml.
+With --staggered, the last added node starts after the others.
 """
 
 import json
@@ -13,7 +13,6 @@ import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
 from ports import reserve_address
-from restore_procedure import ClusterRestore
 
 REGIONS = ("east", "west", "europe")
 DISCARD_MESSAGE = "the data directory was wiped or rolled back"
@@ -39,8 +38,9 @@ def check(is_control: bool) -> None:
 
         inject_in_each_region("stop", "0")
         cluster.inject_fault("kill", "all")
-        restore = ClusterRestore(cluster, configuration if "--restore-configuration" in sys.argv else None)
-        restore.restore_nodes()
+        inject_in_each_region("restore", "node-0")
+        for region in REGIONS:
+            (cluster.directory / f"nodes/{region}-node-0/cluster.yaml").write_text(configuration)
         inject_in_each_region("start", "node-0")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         inject_in_each_region("start", "0")
@@ -62,14 +62,6 @@ def check(is_control: bool) -> None:
         if result.stdout != content or discarding_nodes:
             outcome = "succeeds" if result.stdout == content else f"fails with status {result.returncode} {result.stderr[-30:]!r}"
             raise PromiseBroken("the added nodes to be ignored", f"discarded replicas on {discarding_nodes}, and a read that {outcome}")
-        if "--expect-healthy" not in sys.argv:
-            return
-        if not is_control:
-            restore.wipe_nodes(f"{region}-node-1" for region in REGIONS)
-            cluster.inject_fault("start", "all")
-            time.sleep(15)  # Shards move to a node once it has been up for 10 s.
-        if (result := cluster.run_kivo("status", "--json", "--wait-healthy", "30s", check=False)).returncode:
-            raise PromiseBroken("a healthy volume", str(json.loads(result.stdout)["problems"]))
 
 
 run_script(check)

@@ -1,6 +1,6 @@
 """Trigger: a node is added to each region after a backup. Files are emptied by mistake, and all nodes are stopped at once.
 Every node that has a backup is restored, and the files are intact. Then the added nodes start again, as after a reboot of their hosts.
-Expected: a node that missed the restore is ignored (runbook, "Restore the whole cluster"), so the restored files stay readable.
+Expected: a node that missed the restore is ignored, so the restored files stay readable.
 Actual: the added nodes resume the collection of the discarded history, and delete the files' chunks in all three restored regions.
 The control leaves the added nodes stopped.
 """
@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from devcluster import DevCluster, PromiseBroken, run_script
 from ports import reserve_address
-from restore_procedure import ClusterRestore
 
 REGIONS = ("east", "west", "europe")
 FILE_COUNT = 64
@@ -41,7 +40,7 @@ def check(is_control: bool) -> None:
         list(pool.map(lambda path: os.truncate(path, 0), paths))
         cluster.inject_fault("stop", "all")
         inject_in_each_region("stop", "0")
-        ClusterRestore(cluster).restore_nodes()
+        inject_in_each_region("restore", "node-0")
         inject_in_each_region("start", "node-0")
         cluster.run_kivo("status", "--wait-healthy", "60s")
         cluster.run_kivo("fsck")

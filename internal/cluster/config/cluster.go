@@ -23,7 +23,7 @@ const (
 )
 
 // Cluster is the cluster file, which all processes share. It determines
-// version 1 of the cluster map, so only the addresses, AddedNodes, Discovery and History may ever change.
+// version 1 of the cluster map, so only the addresses, AddedNodes and Discovery may ever change.
 type Cluster struct {
 	Version             int      `yaml:"version"`
 	ID                  string   `yaml:"id"`
@@ -36,8 +36,6 @@ type Cluster struct {
 	AddedNodes []Member `yaml:"added_nodes,omitempty"`
 	// Discovery maps a region's name to an address that reaches any current node of that region. Version 3 builds refuse the key.
 	Discovery map[string]string `yaml:"discovery,omitempty"`
-	// History identifies the last restore of the whole cluster. It is empty before the first.
-	History string `yaml:"history,omitempty"`
 }
 
 // Member identifies a node and the address at which other processes reach it.
@@ -118,11 +116,6 @@ func (cluster *Cluster) Fingerprint() string {
 func (cluster *Cluster) Validate() error {
 	if cluster.Version != legacyFormatVersion && cluster.Version != FormatVersion {
 		return fmt.Errorf("version is %d: this build supports versions %d and %d", cluster.Version, legacyFormatVersion, FormatVersion)
-	}
-	if cluster.History != "" {
-		if err := ValidateName("history", cluster.History); err != nil {
-			return err
-		}
 	}
 	return cmp.Or(
 		ValidateName("id", cluster.ID),

@@ -169,17 +169,6 @@ func (directory *Directory) WriteNode(settings config.Node) error {
 func (directory *Directory) SetAddedNodes(members []config.Member) error {
 	updated := *directory.Cluster
 	updated.AddedNodes = members
-	return directory.saveCluster(updated)
-}
-
-// StartHistory writes a new history ID to every copy of the cluster file.
-func (directory *Directory) StartHistory() error {
-	updated := *directory.Cluster
-	updated.History = generateID()
-	return directory.saveCluster(updated)
-}
-
-func (directory *Directory) saveCluster(updated config.Cluster) error {
 	if err := updated.Validate(); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -29,7 +28,7 @@ type raftArea struct {
 // startRaft opens the metadata stores. Later start methods register their state machines with raftHost.
 func (node *Node) startRaft() error {
 	isCopied, err := node.isDirectoryCopied()
-	if err := cmp.Or(err, node.checkHistory()); err != nil {
+	if err != nil {
 		return err
 	}
 	node.metadataWatchdog = disk.NewWatchdog()

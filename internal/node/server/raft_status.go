@@ -17,7 +17,7 @@ import (
 func getDiskValidationProblem(status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) string {
 	if len(status.ConflictingNodes) > 0 {
 		return fmt.Sprintf("the disk is empty or older than what %s saw, and waits until the other two regions agree and can rebuild it; "+
-			"a restore of more than one region needs `kivo node new-history`",
+			"if more than one region has lost its disks, restore a backup to a new cluster",
 			strings.Join(clustermap.GetNodeNames(clusterMap, status.ConflictingNodes), ", "))
 	}
 	if len(status.AwaitedNodes) == 0 {

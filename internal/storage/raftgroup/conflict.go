@@ -13,8 +13,8 @@ import (
 
 // A peer conflicts with this disk if it has seen a position that the disk lacks. Nothing of such a peer is used.
 // Rebuilding needs both other regions, so a node discards its replicas only once the third region is known to have no
-// conflict with that peer. If it has one too, two regions were rolled back without a new history ID. Nothing is then
-// discarded until an operator declares the restore or wipes the peer.
+// conflict with that peer. If it has one too, two regions were rolled back. Nothing is then
+// discarded until an operator wipes the peer.
 
 func (validator *diskValidator) getRegion(node volume.NodeID) uint32 {
 	return clustermap.GetNode(validator.shared.clusterMap, node).GetRegion()

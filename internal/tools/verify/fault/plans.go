@@ -200,18 +200,6 @@ func (s *Schedule) planSwapCrash() Plan {
 	}
 }
 
-// planClusterRestore copies all disks while the nodes are stopped, lets the nodes run on, and restores the copies.
-// The mounts are cut off meanwhile, so the discarded history has elections, expiries and collections, but nothing that a mount has saved.
-func (s *Schedule) planClusterRestore() Plan {
-	listForRegions := func(verb Verb) []Action { return listActions(Action{Verb: verb}, shuffle(s, s.topology.Regions)...) }
-	return Plan{
-		Target: "nodes", Isolated: []string{history.AllMounts},
-		Inject: slices.Concat(listForRegions(chooseOne(s, Kill, Stop)), listActions(Action{Verb: Partition}, s.topology.Mounts...), listForRegions(Snapshot)),
-		Hold:   slices.Concat(listForRegions(Start), []Action{s.sleepBetween(time.Second, 20*time.Second)}, listForRegions(Kill), listForRegions(Restore)),
-		Undo:   slices.Concat(listActions(Action{Verb: Heal}, s.topology.Mounts...), listForRegions(Start), []Action{{Verb: WaitHealthy}}),
-	}
-}
-
 // planCollectionCrash kills a region at about the time when deleted files are collected and their segments compacted.
 func (s *Schedule) planCollectionCrash() Plan {
 	plan := s.planOutage(Kill, s.topology.Regions)

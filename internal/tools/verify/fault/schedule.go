@@ -151,7 +151,6 @@ var planners = map[string]func(*Schedule) Plan{
 	"unsynced-leader":   (*Schedule).planUnsyncedLeader,
 	"slow-hub":          (*Schedule).planSlowHub,
 	"swap-crash":        (*Schedule).planSwapCrash,
-	"restore":           (*Schedule).planClusterRestore,
 	"overlap":           (*Schedule).planOverlap,
 }
 

@@ -67,26 +67,3 @@ func TestMarkCopyNeedsTheStoppedNodesOwnData(t *testing.T) {
 	require.NoError(t, MarkCopy(node.FS, node.Config))
 	requireCopied(t, node, true)
 }
-
-func TestDirectoryJoinsAHistoryOnlyIfItIsStampedOrEmpty(t *testing.T) {
-	node := newStoppedNode(t)
-	require.NoError(t, node.checkHistory())
-	require.ErrorContains(t, StampHistory(node.FS, node.Config), "has no history")
-	replaceWithCopy(t, node)
-	node.Config.Cluster.History = "second"
-	require.ErrorContains(t, node.checkHistory(), `has history "", but the cluster file has history "second"`)
-	require.NoError(t, StampHistory(node.FS, node.Config))
-	require.NoError(t, node.checkHistory())
-	requireCopied(t, node, false)
-
-	replaceWithCopy(t, node)
-	require.ErrorContains(t, StampHistory(node.FS, node.Config), "already has history")
-	requireCopied(t, node, true)
-	node.Config.Cluster.History = ""
-	require.ErrorContains(t, node.checkHistory(), `has history "second"`)
-
-	node.Config.DataDirectory, node.Config.Cluster.History = t.TempDir(), "third"
-	require.NoError(t, node.checkHistory())
-	require.NoError(t, os.Mkdir(node.DataPath(metadataDirectoryName), 0o700))
-	require.NoError(t, node.checkHistory())
-}

@@ -19,10 +19,8 @@ import (
 	"github.com/kivane/kivo/internal/storage/disk"
 )
 
-// A restore is declared by an operator or detected in the data directory. See journal/declared-restores.md.
+// A copy of a data directory is detected locally. See journal/declared-restores.md.
 const (
-	// historyFileName holds the config.Cluster.History of the directory. It is absent before the first declared restore.
-	historyFileName = "history"
 	// copyCheckFileName holds its own inode number and birth time, which no copy of the file has. Each run
 	// replaces it, so that a tool that restores only changed files also restores this one.
 	copyCheckFileName = "copy-check"
@@ -31,24 +29,6 @@ const (
 	temporarySuffix     = ".tmp"
 	copyCheckRetryDelay = 10 * time.Second
 )
-
-// checkHistory refuses a directory of another history than the cluster file's. A new directory joins that history.
-func (node *Node) checkHistory() error {
-	stored, _, err := node.readDataFile(historyFileName)
-	expected := node.Config.Cluster.History
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	} else if stored == expected {
-		return nil
-	}
-	if hasStores, err := node.hasStores(); err != nil {
-		return err
-	} else if !hasStores {
-		return node.writeDataFile(historyFileName, func(vfs.File) string { return expected })
-	}
-	return fmt.Errorf("data directory %s has history %q, but the cluster file has history %q: if the cluster file is current, "+
-		"restore the directory and run `kivo node stamp-history`, or wipe it", node.Config.DataDirectory, stored, expected)
-}
 
 func (node *Node) hasStores() (bool, error) {
 	names, err := node.FS.List(node.Config.DataDirectory)
@@ -117,38 +97,13 @@ func (node *Node) writeDataFile(name string, getLine func(vfs.File) string) erro
 
 // MarkCopy makes a stopped node treat its data directory as a copy. A block-level snapshot cannot be detected otherwise.
 func MarkCopy(fileSystem vfs.FS, settings *config.Node) error {
-	return changeStoppedNode(fileSystem, settings, func(node *Node) error {
-		return node.writeDataFile(copyCheckFileName, func(vfs.File) string { return markedCopyText })
-	})
-}
-
-// StampHistory declares that the data directory of a stopped node is part of the restore that began the cluster file's history.
-func StampHistory(fileSystem vfs.FS, settings *config.Node) error {
-	history := settings.Cluster.History
-	if history == "" {
-		return errors.New("the cluster file has no history: run `kivo node new-history`, and copy cluster.yaml to this host")
-	}
-	return changeStoppedNode(fileSystem, settings, func(node *Node) error {
-		// Stamping a copy from within the history must not exempt it from confirmation.
-		if stored, _, _ := node.readDataFile(historyFileName); stored == history {
-			return fmt.Errorf("already has history %q: each restore needs `kivo node new-history` and the updated cluster.yaml", history)
-		}
-		if err := node.writeDataFile(copyCheckFileName, formatInode); err != nil {
-			return err
-		}
-		return node.writeDataFile(historyFileName, func(vfs.File) string { return history })
-	})
-}
-
-// changeStoppedNode calls change while it holds the lock of the node's data directory, which must have been used.
-func changeStoppedNode(fileSystem vfs.FS, settings *config.Node, change func(*Node) error) error {
 	node := &Node{Options: Options{Config: settings, FS: fileSystem}}
 	if hasStores, err := node.hasStores(); !hasStores {
-		return fmt.Errorf("data directory %s: %w", settings.DataDirectory, cmp.Or(err, errors.New("has no data: restore it first")))
+		return fmt.Errorf("data directory %s: %w", settings.DataDirectory, cmp.Or(err, errors.New("has no data")))
 	}
 	failures := []error{node.openDataDirectory()}
 	if failures[0] == nil {
-		if err := change(node); err != nil {
+		if err := node.writeDataFile(copyCheckFileName, func(vfs.File) string { return markedCopyText }); err != nil {
 			failures[0] = fmt.Errorf("data directory %s: %w", settings.DataDirectory, err)
 		}
 	}
