@@ -65,6 +65,12 @@ class Benchmark:
         print(f"{label}: {seconds:.1f} s, {amount / seconds:,.0f} {unit}/s, CPU {usage.ru_utime + usage.ru_stime:.1f} s,",
               f"peak {usage.ru_maxrss / 1024:.0f} MiB" + (f", sent {sent_size / MEBIBYTE:.1f} MiB" if sent_size else ""), flush=True)
 
+    def time_load(self, command: str, amount: float, unit: str, cluster: Path, *arguments: object) -> None:
+        """Prints the rate at which the cluster takes the same files without a backup, which bounds that of a restore."""
+        start_time = time.monotonic()
+        self.run_kivo(command, "--config", cluster / "admin.yaml", *arguments)
+        print(f"{command}: {amount / (time.monotonic() - start_time):,.0f} {unit}/s", flush=True)
+
     def measure_changes(self, file_count: int, change_count: int) -> None:
         with self.start_cluster() as cluster:
             repository = f"--repository={cluster}/repository"
@@ -87,14 +93,14 @@ class Benchmark:
 
     def measure_rates(self, arguments: argparse.Namespace) -> None:
         with self.start_cluster() as source, self.start_cluster() as target:
-            count, size = arguments.small_files, arguments.small_file_size
-            self.run_kivo("populate", "--config", source / "admin.yaml", "--files", count, "--file-size", size, "/small")
+            count, size, large_mb = arguments.small_files, arguments.small_file_size, arguments.large_mib * MEBIBYTE / 1e6
+            self.time_load("populate", count, "files", source, "--files", count, "--file-size", size, "/small")
             self.measure_round_trip(f"{count:,} files of {size} bytes", count, "files", source, target, "small")
             with tempfile.TemporaryDirectory(dir=self.directory) as name, concurrent.futures.ThreadPoolExecutor(LARGE_FILE_COUNT) as executor:
                 paths = [Path(name, str(index)) for index in range(LARGE_FILE_COUNT)]
                 list(executor.map(write_random_file, paths, [arguments.large_mib // LARGE_FILE_COUNT] * LARGE_FILE_COUNT))
-                self.run_kivo("import", "--config", source / "admin.yaml", "--skip-verification", name, "/large")
-            self.measure_round_trip(f"{arguments.large_mib:,} MiB", arguments.large_mib * MEBIBYTE / 1e6, "MB", source, target, "large")
+                self.time_load("import", large_mb, "MB", source, "--skip-verification", name, "/large")
+            self.measure_round_trip(f"{arguments.large_mib:,} MiB", large_mb, "MB", source, target, "large")
 
 
 def write_random_file(path: Path, mebibyte_count: int) -> None:

@@ -557,6 +557,7 @@ type Record struct {
 	Attributes *Attributes `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// An extent has one. An entry that embeds a regular file has all of that file's, in order.
 	Pieces        []*Piece `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Tenant        *Tenant  `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +620,75 @@ func (x *Record) GetPieces() []*Piece {
 	return nil
 }
 
+func (x *Record) GetTenant() *Tenant {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+type Tenant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of its root in the backup.
+	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// 0 is no limit.
+	SizeLimit     uint64 `protobuf:"varint,2,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
+	FileLimit     uint64 `protobuf:"varint,3,opt,name=file_limit,json=fileLimit,proto3" json:"file_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenant) Reset() {
+	*x = Tenant{}
+	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenant) ProtoMessage() {}
+
+func (x *Tenant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
+func (*Tenant) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backuppb_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Tenant) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Tenant) GetSizeLimit() uint64 {
+	if x != nil {
+		return x.SizeLimit
+	}
+	return 0
+}
+
+func (x *Tenant) GetFileLimit() uint64 {
+	if x != nil {
+		return x.FileLimit
+	}
+	return 0
+}
+
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in st_mode.
@@ -641,7 +711,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +723,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +736,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backuppb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backuppb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attributes) GetMode() uint32 {
@@ -770,7 +840,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +852,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backuppb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +865,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backuppb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backuppb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Piece) GetOffset() uint64 {
@@ -894,14 +964,21 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x03(\v2\x10.kivo.backup.RowR\x04rows\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x97\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc4\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x127\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\v2\x17.kivo.backup.AttributesR\n" +
 	"attributes\x12*\n" +
-	"\x06pieces\x18\x04 \x03(\v2\x12.kivo.backup.PieceR\x06pieces\"\x8c\x03\n" +
+	"\x06pieces\x18\x04 \x03(\v2\x12.kivo.backup.PieceR\x06pieces\x12+\n" +
+	"\x06tenant\x18\x05 \x01(\v2\x13.kivo.backup.TenantR\x06tenant\"Z\n" +
+	"\x06Tenant\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1d\n" +
+	"\n" +
+	"size_limit\x18\x02 \x01(\x04R\tsizeLimit\x12\x1d\n" +
+	"\n" +
+	"file_limit\x18\x03 \x01(\x04R\tfileLimit\"\x8c\x03\n" +
 	"\n" +
 	"Attributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
@@ -940,7 +1017,7 @@ func file_internal_pb_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_pb_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_pb_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_pb_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_pb_backuppb_backup_proto_goTypes = []any{
 	(*Catalog)(nil),       // 0: kivo.backup.Catalog
 	(*Backup)(nil),        // 1: kivo.backup.Backup
@@ -950,8 +1027,9 @@ var file_internal_pb_backuppb_backup_proto_goTypes = []any{
 	(*Page)(nil),          // 5: kivo.backup.Page
 	(*Row)(nil),           // 6: kivo.backup.Row
 	(*Record)(nil),        // 7: kivo.backup.Record
-	(*Attributes)(nil),    // 8: kivo.backup.Attributes
-	(*Piece)(nil),         // 9: kivo.backup.Piece
+	(*Tenant)(nil),        // 8: kivo.backup.Tenant
+	(*Attributes)(nil),    // 9: kivo.backup.Attributes
+	(*Piece)(nil),         // 10: kivo.backup.Piece
 }
 var file_internal_pb_backuppb_backup_proto_depIdxs = []int32{
 	1,  // 0: kivo.backup.Catalog.backups:type_name -> kivo.backup.Backup
@@ -961,15 +1039,16 @@ var file_internal_pb_backuppb_backup_proto_depIdxs = []int32{
 	4,  // 4: kivo.backup.Run.base:type_name -> kivo.backup.BlobReference
 	4,  // 5: kivo.backup.Run.checkpoint:type_name -> kivo.backup.BlobReference
 	6,  // 6: kivo.backup.Page.rows:type_name -> kivo.backup.Row
-	8,  // 7: kivo.backup.Record.attributes:type_name -> kivo.backup.Attributes
-	9,  // 8: kivo.backup.Record.pieces:type_name -> kivo.backup.Piece
-	6,  // 9: kivo.backup.Attributes.xattrs:type_name -> kivo.backup.Row
-	4,  // 10: kivo.backup.Piece.blob:type_name -> kivo.backup.BlobReference
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 7: kivo.backup.Record.attributes:type_name -> kivo.backup.Attributes
+	10, // 8: kivo.backup.Record.pieces:type_name -> kivo.backup.Piece
+	8,  // 9: kivo.backup.Record.tenant:type_name -> kivo.backup.Tenant
+	6,  // 10: kivo.backup.Attributes.xattrs:type_name -> kivo.backup.Row
+	4,  // 11: kivo.backup.Piece.blob:type_name -> kivo.backup.BlobReference
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backuppb_backup_proto_init() }
@@ -983,7 +1062,7 @@ func file_internal_pb_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backuppb_backup_proto_rawDesc), len(file_internal_pb_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/tools/backup"
 	"github.com/kivane/kivo/internal/tools/backup/objectstore/storetest"
 	"github.com/kivane/kivo/internal/tools/backup/repository"
@@ -20,10 +21,21 @@ import (
 func TestNewClusterRestoresEveryKindOfInode(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.fillVolume()
+		quota := client.Quota{Size: 1 << 30, FileCount: 7}
+		deleted, err := f.admin.CreateTenant(t.Context(), "deleted", "/a/b/c", client.Quota{})
+		require.NoError(t, err)
+		_, err = f.admin.CreateTenant(t.Context(), "blog", "/empty", quota)
+		require.NoError(t, err)
+		f.createBackup(backup.CreateOptions{})
+		require.NoError(t, errors.Join(f.admin.DeleteTenant(t.Context(), deleted), f.admin.Rename(t.Context(), "empty", "a/blog")))
 		created, _ := f.createBackup(backup.CreateOptions{})
 		other := f.startOtherCluster()
-		_, err := f.restore(f.openBackup(f.store, backup.LatestName), other)
+		_, err = f.restore(f.openBackup(f.store, backup.LatestName), other)
 		require.NoError(t, err)
+		tenants, err := other.ListTenants(t.Context())
+		require.NoError(t, err)
+		require.Len(t, tenants, 1)
+		require.Equal(t, []any{"blog", "/a/blog", quota, true}, []any{tenants[0].Name, tenants[0].Path, tenants[0].Quota, tenants[0].IsActive()})
 		require.Equal(t, summarizeSnapshot(t, f.admin, created.SnapshotName), summarizeVolume(t, other))
 
 		before := f.store.GetObjects()

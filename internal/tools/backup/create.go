@@ -220,6 +220,9 @@ func (c *creation) writeTree(ctx context.Context, older, snapshot *client.Snapsh
 	} else {
 		err = e.exportChanges(ctx, older)
 	}
+	if err == nil {
+		err = e.exportTenants(ctx, c.connection)
+	}
 	if err = cmp.Or(writer.err, err); err == nil {
 		err = writer.applyBatch(ctx)
 	}

@@ -68,7 +68,7 @@ func (e *exporter) exportAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	visited = sortInodes(visited)
+	visited = sortInodes(append(visited, tenantDirectory))
 	for row, err := range e.base.rows.Scan(ctx, e.base.root, nil, nil) {
 		if err == nil && (len(row.Key) < keyPrefixSize || !hasInode(visited, getKeyInode(row.Key))) {
 			err = e.writer.addRecords(ctx, keyedRecord{key: row.Key})

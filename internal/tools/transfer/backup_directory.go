@@ -12,12 +12,21 @@ import (
 )
 
 // RestoreBackup is Restore from a backup, whose paths have no symbolic links. The volume may be that of any cluster.
+// A restore of the root to itself then also creates the backup's tenants.
 func RestoreBackup(ctx context.Context, reader *backup.Reader, source, destination string, options Options, progress *Progress) error {
 	options.IsRecursive, options.IsExactDestination, options.User = true, true, nil
 	return runCommand(ctx, commandRestore, options, progress, func(ctx context.Context, t *transfer) error {
 		t.keepsCSIMarkers = destination == ""
 		resolve := func(sourcePath string) (operand, string, error) { return resolveBackupPath(ctx, reader, sourcePath) }
-		return t.restorePath(ctx, resolve, source, destination)
+		err := t.restorePath(ctx, resolve, source, destination)
+		if err != nil || destination != "" || t.IsDryRun || path.Clean("/"+strings.TrimPrefix(source, VolumePrefix)) != "/" {
+			return err
+		}
+		connection, err := t.Connect(ctx, nil)
+		if err != nil {
+			return err
+		}
+		return reader.RestoreTenants(ctx, connection, func(rootPath string, err error) { t.reportFailure(ctx, VolumePrefix+rootPath, err) })
 	})
 }
 
