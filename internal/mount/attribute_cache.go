@@ -38,16 +38,11 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	isRemoving := node.links.noteReply(reply, attributes, now)
 	// The kernel stores these replies even after a notification. A truncation's also starts the timeout before it sets the size.
 	isForced := reply.opcode == fusedev.OpcodeSetAttr || reply.opcode == fusedev.OpcodeLink || reply.opcode == fusedev.OpcodeCreate
-	if rollback := &node.size.rollback; isForced || !reply.startTime.Before(rollback.raiseTime) {
-		rollback.lowestSize = min(rollback.lowestSize, attributes.Size)
-	}
-	if reply.opcode == fusedev.OpcodeSetAttr || reply.opcode == fusedev.OpcodeLink {
-		node.size.noteExtension(reply, content.Range{Start: attributes.Size, End: attributes.Size})
-	} else {
-		node.size.noteSize(attributes.Size)
-	}
-	if reply.erasure != nil {
-		reply.erasure.start = attributes.Size
+	if extension := node.content.NoteReply(content.Reply{
+		Size: attributes.Size, StartTime: reply.startTime, ThreadID: reply.threadID, Erasure: reply.erasure.Erasure,
+		IsForced: isForced, IsLocked: reply.opcode == fusedev.OpcodeSetAttr || reply.opcode == fusedev.OpcodeLink,
+	}); extension != nil {
+		reply.extension = extension
 	}
 	// A stat must reach commitForStat while the file has buffered data, and a path walk must reach waitForBarriers.
 	needsRequests := attributes.HasBufferedData || cache.barriers[inode] != nil
@@ -73,10 +68,10 @@ func (cache *attributeCache) mayDropMappedPages(inode client.Inode, attributes *
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node := cache.nodes.active[inode]
-	if node == nil || node.pages.mapping.lease == nil || node.size.upperBound > attributes.Size {
+	if node == nil || node.mapping.lease == nil || node.content.MayExceed(attributes.Size) {
 		return false
 	}
-	if mapping := &node.pages.mapping; !mapping.lease.hasStores && !mapping.pins.isReadBuffer {
+	if mapping := &node.mapping; !mapping.lease.HasStores() && !mapping.pins.isReadBuffer {
 		return false
 	}
 	node.permissions.updatePending(time.Now())
@@ -102,7 +97,7 @@ func (cache *attributeCache) tryRevokeAttributes(inode client.Inode) bool {
 	revoked := node.attributes
 	if revoked.isInTransit(time.Now()) {
 		// The notification makes the kernel discard that reply.
-		node.pages.knownSize = 0
+		node.content.NoteDiscardedReply()
 	}
 	cache.mu.Unlock()
 

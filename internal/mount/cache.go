@@ -34,7 +34,7 @@ const (
 //   - The timeout of a present name also rests on the lease of its inode. The kernel checks
 //     the owner for chmod, chown, utimensat and unlink without a GETATTR, so a LOOKUP must refresh it.
 //
-// Pages have no timeout; see [pageState].
+// Pages have no timeout; see [content.Inode].
 type kernelCache struct {
 	*cacheCore
 	names      *nameCache
@@ -81,12 +81,12 @@ func (cache *kernelCache) finishReply(reply *reply) {
 		reply.pendingReply = nil
 	}
 	if reply.extension != nil {
-		reply.extension.isAnswered.Store(true)
+		reply.extension.IsAnswered.Store(true)
 		reply.extension = nil
 	}
-	if reply.erasure != nil {
+	if reply.erasure.Erasure != nil {
 		cache.sizes.noteErasureAnswered(reply.erasure)
-		reply.erasure = nil
+		reply.erasure = erasure{}
 	}
 	if reply.directRead != nil {
 		cache.mappings.endDirectRead(reply.directRead)

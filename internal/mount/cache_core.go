@@ -85,3 +85,24 @@ func (cache *cacheCore) grantTimeoutLocked(reply *reply, key client.Name, validU
 	}
 	return timeout
 }
+
+// useNode returns the node of inode, which it adds if there is none.
+func (cache *cacheCore) useNode(inode client.Inode) *node {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return cache.nodes.useNode(inode, time.Now())
+}
+
+// findNode returns nil if inode is neither open nor recently used.
+func (cache *cacheCore) findNode(inode client.Inode) *node {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return cache.nodes.active[inode]
+}
+
+// noteDiscard follows a notification or a write, which can make the kernel discard a reply with attributes.
+func (cache *cacheCore) noteDiscard(node *node) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node.permissions.noteDiscard(time.Now())
+}

@@ -407,7 +407,8 @@ func TestRecallDoesNotWaitForThePagesOfAFill(t *testing.T) {
 		file, _ := fixture.open(syscall.O_RDONLY, 1)
 		defer fixture.kernel.block()()
 		fixture.fillPages(file)
-		defer fixture.sizes.trackFill(file.node, content.WholeFile)()
+		file.node.content.BeginFill(content.WholeFile)
+		defer file.node.content.EndFill(content.WholeFile)
 		assert.Equal(t, blockedNotificationTimeout, fixture.recall())
 	})
 }

@@ -18,14 +18,14 @@ const quietTime = time.Second
 // Only files whose size is not expected to change are therefore read through the page cache.
 //
 // Direct I/O also delivers each write whole, and without a request for security.capability.
-func (cache *pageCache) usesDirectIOLocked(file *openFile, pages *pageState, attributes *client.Attributes) bool {
+func (cache *pageCache) usesDirectIOLocked(file *openFile, node *node, attributes *client.Attributes) bool {
 	if !file.isReadable() || file.isAppender() {
 		return true
 	}
 	// A program is read by its mappings, and each mmap of a direct descriptor drops all pages of the file.
 	wasResized := attributes.IsResized && file.flags&executeFlag == 0
-	mayBeResized := wasResized || attributes.Size == 0 || file.isWritable() || pages.writerCount > 0
-	isChanging := !isLeasedAs(file.inode, attributes) || time.Since(pages.recallTime) < quietTime
+	mayBeResized := wasResized || attributes.Size == 0 || file.isWritable() || node.content.GetFileCounts().Writers > 0
+	isChanging := !isLeasedAs(file.inode, attributes) || time.Since(node.content.GetRecallTime()) < quietTime
 	// Otherwise fuse_file_mmap would refuse MAP_SHARED.
 	return (mayBeResized || isChanging) && cache.canMapDirectFiles()
 }

@@ -40,7 +40,7 @@ func runErasureTest(t *testing.T, test func(*testing.T, *erasureFixture)) {
 // checkWriteBack writes back page to a file that another mount has since extended to 12 bytes.
 func (fixture *erasureFixture) checkWriteBack(page string) error {
 	synctest.Wait()
-	return fixture.sizes.checkErasedBytes(fixture.node, 0, []byte(page), []content.Range{content.NewRange(0, len(page))}, func(saved []byte) (int, error) {
+	return fixture.node.content.CheckErasedBytes(0, []byte(page), []content.Range{content.NewRange(0, len(page))}, func(saved []byte) (int, error) {
 		return bytes.NewReader([]byte("HHHHHHHHHr\x00r")).Read(saved)
 	})
 }
@@ -50,7 +50,7 @@ const erasedPage = "HHHHHHHHH\x00\x00\x00"
 func TestOnlyAProofEndsAnErasure(t *testing.T) {
 	for name, prove := range map[string]func(*erasureFixture){
 		"free lock":           func(fixture *erasureFixture) { fixture.unlockInode(); fixture.unlockInode = func() {} },
-		"next lock holder":    func(fixture *erasureFixture) { fixture.sizes.noteLockHolder(testInode) },
+		"next lock holder":    func(fixture *erasureFixture) { fixture.node.content.NoteLockHolder() },
 		"interruptible sleep": func(fixture *erasureFixture) { fixture.hasCallerLeft.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,7 +59,7 @@ func TestOnlyAProofEndsAnErasure(t *testing.T) {
 				fixture.finishReply(fixture.reply)
 				time.Sleep(maxSizePinTime / 2)
 				require.False(t, fixture.isReleased.Load(), "the lease was released while the caller slept")
-				require.ErrorIs(t, fixture.checkWriteBack(erasedPage), errErasedPage)
+				require.ErrorIs(t, fixture.checkWriteBack(erasedPage), content.ErrErasedPage)
 				prove(fixture)
 				time.Sleep(replySlack)
 				require.NoError(t, fixture.checkWriteBack(erasedPage))
@@ -74,7 +74,7 @@ func TestCallerThatWaitsForItsReplyProvesNothing(t *testing.T) {
 		fixture.hasCallerLeft.Store(true)
 		time.Sleep(2 * maxSizePinTime)
 		require.False(t, fixture.isReleased.Load())
-		require.ErrorIs(t, fixture.checkWriteBack(erasedPage), errErasedPage)
+		require.ErrorIs(t, fixture.checkWriteBack(erasedPage), content.ErrErasedPage)
 	})
 }
 
@@ -85,13 +85,13 @@ func TestWriteBackFailsAfterTheLeaseOfAnErasureIsReleased(t *testing.T) {
 		time.Sleep(2 * maxSizePinTime)
 		require.True(t, fixture.isReleased.Load())
 		startTime := time.Now()
-		fixture.sizes.waitForErasure(fixture.node, 9)
+		fixture.sizes.waitForErasure(testInode, fixture.node, 9)
 		require.Zero(t, time.Since(startTime), "the file has not grown")
-		fixture.sizes.waitForErasure(fixture.node, 12)
+		fixture.sizes.waitForErasure(testInode, fixture.node, 12)
 		require.Equal(t, maxErasureWaitTime, time.Since(startTime))
 		for page, expected := range map[string]error{
-			erasedPage:                  errErasedPage,
-			"HHHHHHHHHs\x00\x00":        errErasedPage,
+			erasedPage:                  content.ErrErasedPage,
+			"HHHHHHHHHs\x00\x00":        content.ErrErasedPage,
 			"HHHHHHHH\x00s\x00s":        nil,
 			"HHHHHHHHHr\x00r\x00\x00":   nil,
 			"\x00\x00\x00\x00\x00\x00H": nil,
@@ -108,9 +108,9 @@ func TestErasureOutlivesItsNode(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.Zero(t, fixture.removeExpiredRecords(time.Now()))
 		fixture.node = fixture.nodes.useNode(testInode, time.Now())
-		require.ErrorIs(t, fixture.checkWriteBack(erasedPage), errErasedPage)
+		require.ErrorIs(t, fixture.checkWriteBack(erasedPage), content.ErrErasedPage)
 		fixture.unlockInode()
-		fixture.sizes.waitForErasure(fixture.node, 12)
+		fixture.sizes.waitForErasure(testInode, fixture.node, 12)
 		require.NoError(t, fixture.checkWriteBack(erasedPage))
 	})
 }
@@ -124,6 +124,6 @@ func TestFailedWaitForTheInodeLockProvesNothing(t *testing.T) {
 		fixture.cacheCore.kernel = unreachableInodeKernel{fixture.kernel}
 		fixture.finishReply(fixture.reply)
 		time.Sleep(2 * maxSizePinTime)
-		require.ErrorIs(t, fixture.checkWriteBack(erasedPage), errErasedPage)
+		require.ErrorIs(t, fixture.checkWriteBack(erasedPage), content.ErrErasedPage)
 	})
 }

@@ -46,7 +46,7 @@ func (mapping *mappingState) noteMapperLocked(threadID uint32) {
 // The result waits for the lock of the readers' address spaces, whose holder can wait for this recall. So no caller may wait long for it.
 func (cache *mappingCache) searchForeignReads(lease *mappingLease) <-chan bool {
 	cache.mu.Lock()
-	mappers := slices.Collect(maps.Keys(lease.node.pages.mapping.mapperThreads))
+	mappers := slices.Collect(maps.Keys(lease.node.mapping.mapperThreads))
 	cache.mu.Unlock()
 	var reads []*threadinfo.DirectRead
 	for _, threadID := range threadinfo.ListThreads(mappers) {
@@ -104,7 +104,7 @@ func (fileSystem *fileSystem) watchForeignReads(lease *mappingLease) (finish fun
 func (fileSystem *fileSystem) failMappings(lease *mappingLease, cause error) {
 	cache := fileSystem.cache
 	cache.mu.Lock()
-	files := slices.DeleteFunc(slices.Clone(lease.node.pages.files), func(file *openFile) bool { return !cache.pages.isMappable(file) })
+	files := slices.DeleteFunc(slices.Clone(lease.node.files), func(file *openFile) bool { return !cache.pages.isMappable(file) })
 	cache.mu.Unlock()
 	fileSystem.inodes.MarkLostWrites(lease.pin.Inode())
 	for _, file := range files {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 )
 
 // grant is a timeout that the kernel has been given.
@@ -50,9 +51,9 @@ type reply struct {
 	// pendingReply is nil unless the reply grants a timeout to a known thread.
 	pendingReply *pendingReply
 	// extension is nil for other replies.
-	extension *extension
+	extension *content.Extension
 	// erasure is set for a SETATTR or LINK.
-	erasure *erasure
+	erasure erasure
 	// directRead is nil for other requests.
 	directRead *directRead
 }

@@ -25,10 +25,11 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 	for _, inode := range invalidation.Inodes {
 		if node := cache.nodes.active[inode]; node != nil {
 			names = append(names, node.names...)
-			if node.pages.sizeUserCount > 0 {
+			files := node.content.GetFileCounts()
+			if files.SizeUsers > 0 {
 				cache.pages.unleasedFiles[inode] = struct{}{}
 			}
-			if node.pages.readerCount > 0 {
+			if files.Readers > 0 {
 				cache.pages.unwatchedFiles[inode] = struct{}{}
 			}
 		}
@@ -64,7 +65,7 @@ func (cache *kernelCache) ExpireLeases(isAffected func(client.Inode) bool) {
 	for inode, node := range cache.nodes.active {
 		if isAffected(inode) {
 			affected.Inodes = append(affected.Inodes, inode)
-			cache.pages.setPageDeadlineLocked(node, time.Now())
+			cache.performLocked(inode, node, node.content.ExpirePages())
 		}
 	}
 	cache.mu.Unlock()
@@ -83,9 +84,9 @@ func (cache *kernelCache) revokeAll() {
 	var drops []<-chan struct{}
 	cache.mu.Lock()
 	for inode, node := range cache.nodes.active {
-		if node.pages.readerCount > 0 {
-			cache.pages.startDropLocked(inode, node)
-			drops = append(drops, node.pages.dropped)
+		if actions := node.content.RevokePages(); actions.Drop != nil {
+			cache.performLocked(inode, node, actions)
+			drops = append(drops, actions.Drop.Done)
 		}
 	}
 	cache.mu.Unlock()

@@ -92,5 +92,5 @@ func (cache *attributeCache) discardReplies(inode client.Inode) {
 	defer cache.mu.Unlock()
 	node := cache.nodes.useNode(inode, time.Now())
 	node.permissions.noteDiscard(node.lastUse)
-	node.pages.knownSize = 0
+	node.content.NoteDiscardedReply()
 }

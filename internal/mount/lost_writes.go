@@ -68,7 +68,7 @@ func (fileSystem *fileSystem) recordSave(file *openFile) {
 	}
 	var others []*openFile
 	fileSystem.cache.mu.Lock()
-	for _, other := range file.node.pages.files {
+	for _, other := range file.node.files {
 		if other.slot.UnsavedSession.Load() != 0 || other.slot.CreateDirectory.Load() != 0 {
 			others = append(others, other)
 		}

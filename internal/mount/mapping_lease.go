@@ -26,11 +26,7 @@ type mappingCache struct {
 	leases map[client.Inode]*mappingLease
 }
 
-// mappingState covers the pages of a file that a shared mapping can make dirty.
-//
-// The kernel reports neither mmap nor a store, so that is every page while a descriptor allows such a mapping.
-// Those pages are filled only under the file's exclusive write lease. Before the lease returns they are
-// evicted: written back and dropped. Dirty pages therefore never lack another mount's change.
+// mappingState covers the pages of a file that a shared mapping can make dirty; see [content.Lease].
 type mappingState struct {
 	// writes orders each change of the content, with its update of the page validity, against write-back.
 	writes sync.Mutex
@@ -49,15 +45,13 @@ type mappingState struct {
 	// lease is nil unless it is held. isLeasing is set while runMappingLeases runs.
 	lease     *mappingLease
 	isLeasing bool
-	// overwritten holds the pages that a write in progress has added without a lease. Stores to them are ordered before it.
-	overwritten content.Range
-	// waiters holds the requests that wait for a lease. waiterAdded is nil, or is closed when one is added.
-	waiters     []*leaseWaiter
-	waiterAdded chan struct{}
+	// waiters holds the requests that wait for a lease.
+	waiters []*leaseWaiter
 }
 
-// mappingLease is one period in which the mount holds the write lease for a file's pages.
+// mappingLease holds the client's write lease for a [content.Lease], which installLease sets.
 type mappingLease struct {
+	*content.Lease
 	pin *client.LeasePin
 	// identity and node are the kernel's inode whose pages the lease covers.
 	identity client.Inode
@@ -66,8 +60,8 @@ type mappingLease struct {
 	evicted chan struct{}
 	// released is closed after that, when pin has been released.
 	released chan struct{}
-	// end starts the eviction.
-	end context.CancelFunc
+	// signalEviction makes runMappingLeases start the eviction.
+	signalEviction context.CancelFunc
 	// fills counts the READ requests in progress.
 	fills sync.WaitGroup
 	// startedFillCount and finishedFillCount count them all.
@@ -77,17 +71,6 @@ type mappingLease struct {
 	isSizeRaised atomic.Bool
 	// isOpenInSupervisor is set once a write-back may have left the file open.
 	isOpenInSupervisor atomic.Bool
-
-	// The cache's mutex guards the other fields.
-	isEvicting bool
-	hasStores  bool
-	validity   pageValidity
-	// hasMappableFill is set by a READ on a file that allows a shared writable mapping.
-	hasMappableFill bool
-	// undroppedPages holds the pages whose drop a write has not awaited, until they are filled again; see [pageCache.tryDropLastPage].
-	undroppedPages []content.Range
-	// checkedSize is a size that the file has had under the lease.
-	checkedSize uint64
 }
 
 // leaseWaiter is a READ that has locked pages, and cannot fill them yet.
@@ -129,46 +112,28 @@ func (lease *mappingLease) finishFill() {
 	}
 }
 
-// coversAllPagesLocked reports whether the pages reflect every commit, because only this mount can have made one.
-// A store or a fill on a mappable file proves that the open which drops the pages from before the lease has returned. It accepts nil.
-func (lease *mappingLease) coversAllPagesLocked() bool {
-	return lease != nil && (lease.hasStores || lease.hasMappableFill) && lease.pin.IsValid()
-}
-
 func (lease *mappingLease) startEvictionLocked() {
-	lease.isEvicting = true
-	lease.end()
-}
-
-// noteSizeLocked takes the end of a read or write.
-func (lease *mappingLease) noteSizeLocked(end uint64) {
-	lease.checkedSize = max(lease.checkedSize, end)
-}
-
-// limitValidityLocked ends a lease whose validity has too many ranges. The next one starts with none.
-func (lease *mappingLease) limitValidityLocked() {
-	if !lease.isEvicting && !lease.validity.compact() {
-		lease.startEvictionLocked()
-	}
+	lease.BeginEviction()
+	lease.signalEviction()
 }
 
 // enterMappingLease returns when a READ of file may fill the pages of bytes. The lease is nil
 // if none is needed, and otherwise the caller must call finishFill.
 func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openFile, bytes content.Range) (*mappingLease, error) {
-	cache, mapping := fileSystem.cache, &file.node.pages.mapping
+	cache, mapping := fileSystem.cache, &file.node.mapping
 	cache.mu.Lock()
 	if mapping.fileCount == 0 {
 		cache.mu.Unlock()
 		return nil, nil
 	}
-	if lease := mapping.lease; lease != nil && !lease.isEvicting {
+	if lease := mapping.lease; lease != nil && !lease.IsEvicting() {
 		lease.startFills(1)
 		cache.mu.Unlock()
 		return lease, nil
 	}
 	waiter := &leaseWaiter{pages: bytes.RoundToPages(), done: make(chan struct{})}
 	mapping.waiters = append(mapping.waiters, waiter)
-	mapping.announceWaiterLocked()
+	file.node.content.BlockFill(waiter.pages)
 	if !mapping.isLeasing {
 		mapping.isLeasing = true
 		go fileSystem.runMappingLeases(file.inode, file.node)
@@ -182,6 +147,7 @@ func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openF
 		defer cache.mu.Unlock()
 		if index := slices.Index(mapping.waiters, waiter); index >= 0 {
 			mapping.waiters = slices.Delete(mapping.waiters, index, index+1)
+			file.node.content.UnblockFill(waiter.pages)
 			return nil, syscall.EINTR
 		}
 	}
@@ -195,13 +161,14 @@ func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease, f
 		return nil
 	}
 	cache := handler.cache
-	cache.mu.Lock()
-	lease.hasMappableFill = lease.hasMappableFill || cache.pages.isMappable(file)
-	cache.mu.Unlock()
+	if cache.pages.isMappable(file) {
+		lease.NoteMappableFill()
+	}
 	if lease.isSizeRaised.Load() {
 		return nil
 	}
-	defer cache.sizes.blockFill(file.node, filled.RoundToPages())()
+	file.node.content.BlockFill(filled.RoundToPages())
+	defer file.node.content.UnblockFill(filled.RoundToPages())
 	lease.sizeCheck.Lock()
 	defer lease.sizeCheck.Unlock()
 	if lease.isSizeRaised.Load() {
@@ -212,7 +179,7 @@ func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease, f
 	if err != nil {
 		return err
 	}
-	cache.sizes.waitForErasure(file.node, attributes.Size)
+	cache.sizes.waitForErasure(file.inode, file.node, attributes.Size)
 	// A reload pins the lease too, and so leaves the kernel with the file's size.
 	isRaised, err := cache.sizes.raiseSizeInBlockedFill(file.inode, file.node, attributes.Size, fetchTime)
 	lease.isSizeRaised.Store(isRaised)
@@ -221,23 +188,20 @@ func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease, f
 
 // runMappingLeases acquires, holds and returns the lease for as long as requests wait for it.
 func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
-	cache, mapping := fileSystem.cache, &node.pages.mapping
+	cache, mapping := fileSystem.cache, &node.mapping
 	for isNeeded := true; isNeeded; {
 		held, end := context.WithCancel(context.Background())
 		pin, err := fileSystem.inodes.PinWriteLease(context.Background(), fileSystem.aliases.GetInode(inode), end)
 		if err != nil {
-			cache.mappings.failWaiters(mapping, err)
+			cache.mappings.failWaiters(node, err)
 			end()
 		} else {
-			lease := &mappingLease{pin: pin, identity: inode, node: node, evicted: make(chan struct{}), released: make(chan struct{}), end: end}
+			lease := &mappingLease{pin: pin, identity: inode, node: node, evicted: make(chan struct{}), released: make(chan struct{}), signalEviction: end}
 			for !cache.mappings.installLease(pin.Inode(), lease) {
 				cache.mappings.evictOtherIdentity(pin.Inode(), inode)
 			}
 			<-held.Done()
-			cache.mu.Lock()
-			isRecalled := !lease.isEvicting
-			cache.mu.Unlock()
-			if isRecalled {
+			if isRecalled := !lease.IsEvicting(); isRecalled {
 				lease.waitForPageUse()
 				cache.mappings.waitForForeignReads(lease)
 			}
@@ -252,10 +216,10 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 	}
 }
 
-func (cache *mappingCache) failWaiters(mapping *mappingState, err error) {
+func (cache *mappingCache) failWaiters(node *node, err error) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	mapping.wakeWaitersLocked(nil, err)
+	node.wakeLeaseWaitersLocked(nil, err)
 }
 
 // installLease admits the waiters. It reports false if another identity of inode has the lease.
@@ -265,21 +229,23 @@ func (cache *mappingCache) installLease(inode client.Inode, lease *mappingLease)
 	if cache.leases[inode] != nil {
 		return false
 	}
-	mapping := &lease.node.pages.mapping
+	mapping := &lease.node.mapping
+	lease.Lease = lease.node.content.BeginLease(lease.pin.IsValid)
 	cache.leases[inode], mapping.lease = lease, lease
 	cache.pins.addNode(inode, lease.node)
 	lease.startFills(len(mapping.waiters))
-	mapping.wakeWaitersLocked(lease, nil)
+	lease.node.wakeLeaseWaitersLocked(lease, nil)
 	mapping.endUnusedLeaseLocked()
 	return true
 }
 
-func (mapping *mappingState) wakeWaitersLocked(lease *mappingLease, err error) {
-	for _, waiter := range mapping.waiters {
+func (node *node) wakeLeaseWaitersLocked(lease *mappingLease, err error) {
+	for _, waiter := range node.mapping.waiters {
+		node.content.UnblockFill(waiter.pages)
 		waiter.lease, waiter.err = lease, err
 		close(waiter.done)
 	}
-	mapping.waiters = nil
+	node.mapping.waiters = nil
 }
 
 // evictOtherIdentity precedes an access to the content of inode through identity.
@@ -327,9 +293,9 @@ func (mapping *mappingState) endUnusedLeaseLocked() {
 
 // evictPages returns when the client has buffered every store that was made under lease, and no further one is possible.
 func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
-	cache, mapping := fileSystem.cache, &lease.node.pages.mapping
+	cache, mapping := fileSystem.cache, &lease.node.mapping
 	cache.mu.Lock()
-	lease.isEvicting = true
+	lease.BeginEviction()
 	// A mapping and its write-back each keep their file open.
 	mayBeDirty := mapping.fileCount > 0
 	cache.mu.Unlock()
@@ -344,13 +310,13 @@ func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 	}
 	mapping.writeBacks.Lock()
 	cache.mu.Lock()
+	lease.End()
 	mapping.lease = nil
 	delete(cache.mappings.leases, lease.pin.Inode())
-	hasStores := lease.hasStores
 	cache.mu.Unlock()
 	mapping.writeBacks.Unlock()
 	close(lease.evicted)
-	if mayBeDirty && hasStores {
+	if mayBeDirty && lease.HasStores() {
 		// A store can publish writes to other files without a lock, as SQLite's WAL index does.
 		_ = fileSystem.inodes.CommitBuffered(context.Background()) // It fails only if its context ends.
 	}
@@ -359,5 +325,5 @@ func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 func (cache *mappingCache) getMappingLease(node *node) *mappingLease {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	return node.pages.mapping.lease
+	return node.mapping.lease
 }

@@ -59,8 +59,8 @@ func (cache *mappingCache) closeSupervisorFile(lease *mappingLease) {
 		return
 	}
 	cache.mu.Lock()
-	isEvicting := lease.isEvicting
-	hasDescriptor := slices.ContainsFunc(lease.node.pages.files, func(file *openFile) bool { return file.flushTime.Load() == nil })
+	isEvicting := lease.IsEvicting()
+	hasDescriptor := slices.ContainsFunc(lease.node.files, func(file *openFile) bool { return file.flushTime.Load() == nil })
 	cache.mu.Unlock()
 	if (isEvicting || !hasDescriptor) && lease.isOpenInSupervisor.Load() {
 		cache.kernel.CloseFile(supervisor.Target{NodeID: cache.getNodeID(lease.identity)}, !isEvicting)
@@ -84,7 +84,7 @@ func (cache *mappingCache) dropPages(lease *mappingLease) {
 	if writesBackCopies() {
 		time.Sleep(writeBackDelay)
 	}
-	writeBacks := &lease.node.pages.mapping.writeBacks
+	writeBacks := &lease.node.mapping.writeBacks
 	writeBacks.Lock()
 	defer writeBacks.Unlock()
 }
@@ -101,7 +101,7 @@ func (cache *mappingCache) waitForCopiedPages(lease *mappingLease) {
 		_ = cache.callWriteBack(lease, cache.kernel.SyncFile) // A write-back that comes too late reports its own failure.
 	}()
 	for deadline := time.Now().Add(maxSyncTime); !wait.UntilClosed(synced, replySlack) && time.Now().Before(deadline); {
-		if locked, _ := cache.findWaiter(lease.node, content.WholeFile, false); !locked.IsEmpty() {
+		if locked, _ := lease.node.content.FindSkippedPages(content.WholeFile, false); !locked.IsEmpty() {
 			return
 		}
 	}

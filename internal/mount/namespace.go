@@ -150,7 +150,7 @@ func (handler *handler) Symlink(_ <-chan struct{}, header *fuse.InHeader, target
 func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
 		identity := handler.cache.getIdentity(input.Oldnodeid)
-		handler.cache.sizes.noteLockHolder(identity)
+		handler.cache.useNode(identity).content.NoteLockHolder()
 		entry, err := handler.inodes.Link(handler.withCaller(&input.InHeader), handler.getInode(input.Oldnodeid), directory, name)
 		if err != nil {
 			return entry, err

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // node is the kernel's view of an inode.
@@ -19,8 +21,8 @@ type node struct {
 	// mode and parent are from the last attributes seen.
 	mode   uint32
 	parent client.Inode
-	// content is from the same attributes, and contentChangeTime is when it last differed from those before.
-	content           contentStamp
+	// stamp is from the same attributes, and contentChangeTime is when it last differed from those before.
+	stamp             contentStamp
 	contentChangeTime time.Time
 	// names holds the names of the inode that may have a timeout.
 	names []client.Name
@@ -40,8 +42,18 @@ type node struct {
 	resizes sync.RWMutex
 	// truncationTime is when this mount last truncated the file.
 	truncationTime time.Time
-	pages          pageState
-	size           sizeState
+	// content has a mutex of its own. Its events that return [content.Actions] also need the cache's; see [cacheCore.performLocked].
+	content content.Inode
+	// files holds the open files.
+	files   []*openFile
+	mapping mappingState
+	appends appendState
+	// isWatchStarted is set while each recall renews the lease; see [handler.startWatch].
+	isWatchStarted bool
+	// raiseConfirmed is nil, or is closed when the raises of the size are confirmed.
+	raiseConfirmed chan struct{}
+	// reloadTarget is that of the latest reload of the size.
+	reloadTarget supervisor.Target
 }
 
 // contentStamp is what the kernel compares to decide whether a reply drops the pages of a file.
@@ -51,18 +63,16 @@ type contentStamp struct {
 }
 
 func (node *node) noteContent(attributes *client.Attributes, now time.Time) {
-	content := contentStamp{attributes.Size, attributes.ModifyTime.UnixNano()}
-	if content != node.content && node.content != (contentStamp{}) && !attributes.IsDirectory() {
+	stamp := contentStamp{attributes.Size, attributes.ModifyTime.UnixNano()}
+	if stamp != node.stamp && node.stamp != (contentStamp{}) && !attributes.IsDirectory() {
 		node.contentChangeTime = now
 	}
-	node.content = content
+	node.stamp = stamp
 }
 
 func (node *node) isInUse(now time.Time) bool {
-	pages := &node.pages
-	return len(node.names) > 0 || len(pages.files) > 0 || pages.mapping.isLeasing || pages.dropped != nil ||
-		node.links.isRemoving(now) || node.size.loweringCount > 0 || node.truncation.isInProgress() || node.size.erasure.isWatchedLocked() ||
-		node.attributes.isRetained(now)
+	return len(node.names) > 0 || node.attributes.isRetained(now) || node.mapping.isLeasing || node.links.isRemoving(now) ||
+		node.truncation.isInProgress() || node.content.IsInUse()
 }
 
 // addName makes a recall of the inode revoke name too. It reports false if that would be unreliable for the request of reply.

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/content"
 )
 
 // maxRetiredNodeCount bounds the unused inodes whose pages and permissions are remembered.
 const maxRetiredNodeCount = 1 << 18
 
-// nodeTable holds what the kernel knows of inodes. It has no I/O, clock or lock.
+// nodeTable holds what the kernel knows of inodes. The cache's mutex guards it.
 type nodeTable struct {
 	// active holds the inodes that are open or were used recently.
 	active map[client.Inode]*node
@@ -23,16 +24,8 @@ type nodeTable struct {
 type retiredNode struct {
 	// permissions has unknownMode if the kernel's are unknown.
 	permissions permissions
-	hasPages    bool
-	pageVersion uint64
-	content     contentStamp
-	sizeBound   uint64
-	padding     padding
-	// erasure is nil unless one is unfinished. Its caller can stall for any time.
-	erasure *erasure
-	// The other fields are those of pageState.
-	knownSize    uint64
-	hasKnownSize bool
+	stamp       contentStamp
+	content     content.Summary
 }
 
 func (table *nodeTable) useNode(inode client.Inode, now time.Time) *node {
@@ -41,15 +34,8 @@ func (table *nodeTable) useNode(inode client.Inode, now time.Time) *node {
 		used = &node{}
 		retired := table.retired[inode]
 		delete(table.retired, inode)
-		used.permissions.latest, used.content = retired.permissions, retired.content
-		if retired.hasPages {
-			used.pages = pageState{isTracked: true, hasPages: true, oldestVersion: retired.pageVersion, latestVersion: retired.pageVersion}
-		}
-		used.pages.knownSize, used.pages.hasKnownSize = retired.knownSize, retired.hasKnownSize
-		used.size.upperBound, used.size.padding = retired.sizeBound, retired.padding
-		if used.size.erasure = retired.erasure; retired.erasure != nil {
-			retired.erasure.node = used
-		}
+		used.permissions.latest, used.stamp = retired.permissions, retired.stamp
+		used.content.Init(time.Now, retired.content)
 		table.active[inode] = used
 	}
 	used.lastUse, used.isForgotten = now, false
@@ -85,17 +71,7 @@ func (table *nodeTable) retireNode(inode client.Inode, node *node, now time.Time
 			break
 		}
 	}
-	pages := &node.pages
-	retired := retiredNode{
-		permissions: node.permissions.latest, content: node.content,
-		hasPages: pages.hasPages && pages.isReusable(), pageVersion: pages.oldestVersion,
-		sizeBound: node.size.upperBound, padding: node.size.padding,
-		knownSize: pages.knownSize, hasKnownSize: pages.hasKnownSize,
-	}
-	if pending := node.size.erasure; pending != nil {
-		// The copy does not keep the node's memory.
-		retired.erasure = &erasure{target: pending.target, finished: pending.finished, start: pending.start, isAnswered: true}
-	}
+	retired := retiredNode{permissions: node.permissions.latest, stamp: node.stamp, content: node.content.Summarize()}
 	if node.permissions.updatePending(now); node.permissions.isPending {
 		retired.permissions.mode = unknownMode
 	}

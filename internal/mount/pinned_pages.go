@@ -123,7 +123,7 @@ func (read *directRead) waitForBuffers(deadline time.Time) bool {
 }
 
 func (pins *pinTable) addNode(inode client.Inode, node *node) {
-	if state := &node.pages.mapping.pins; state.inode == 0 {
+	if state := &node.mapping.pins; state.inode == 0 {
 		state.inode, pins.nodes[inode] = inode, append(pins.nodes[inode], node)
 		pins.hasNodes.Store(true)
 	}
@@ -133,10 +133,10 @@ func (pins *pinTable) addNode(inode client.Inode, node *node) {
 func (pins *pinTable) removeExpired(now time.Time) {
 	for inode, nodes := range pins.nodes {
 		pins.nodes[inode] = slices.DeleteFunc(nodes, func(node *node) bool {
-			if mapping := &node.pages.mapping; mapping.fileCount == 0 && mapping.lease == nil {
+			if mapping := &node.mapping; mapping.fileCount == 0 && mapping.lease == nil {
 				mapping.pins.inode = 0
 			}
-			return node.pages.mapping.pins.inode == 0
+			return node.mapping.pins.inode == 0
 		})
 	}
 	maps.DeleteFunc(pins.nodes, func(_ client.Inode, nodes []*node) bool { return len(nodes) == 0 })
@@ -260,7 +260,7 @@ func (cache *mappingCache) waitForDirtyPages(read *directRead) {
 
 // runDrop calls notify, which drops pages of node, when every admitted read into them is released. It admits none meanwhile.
 func (cache *cacheCore) runDrop(node *node, notify func() error) error {
-	state := &node.pages.mapping.pins
+	state := &node.mapping.pins
 	cache.mu.Lock()
 	if state.activeDropCount++; state.activeDropCount == 1 {
 		state.dropsEnded = make(chan struct{})

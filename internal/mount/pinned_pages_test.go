@@ -48,11 +48,11 @@ func TestDropsWaitForTheCallerOfAnAnsweredRead(t *testing.T) {
 				fixture.finishReply(&reader.reply)
 				time.Sleep(2 * maxReadWaitTime)
 				assert.Empty(t, fixture.kernel.takeNotifications(), "before the caller has run")
-				assert.NotNil(t, node.pages.mapping.lockHold, "writes stay excluded too")
+				assert.NotNil(t, node.mapping.lockHold, "writes stay excluded too")
 				hasRun.Store(true)
 				time.Sleep(time.Second)
 				assert.Len(t, fixture.kernel.takeNotifications(), 1)
-				assert.Nil(t, node.pages.mapping.lockHold)
+				assert.Nil(t, node.mapping.lockHold)
 			})
 		})
 	}
@@ -66,7 +66,7 @@ func TestAdmissionFollowsTheDropsOfTheSupervisor(t *testing.T) {
 		assert.Equal(t, []string{"expiry 7"}, fixture.kernel.takeNotifications())
 		unblock()
 		require.NoError(t, <-result)
-		assert.Equal(t, node.pages.deadline, reader.reply.pageDeadline, "the reply must precede the next expiry")
+		assert.Equal(t, node.getPageDeadline(), reader.reply.pageDeadline, "the reply must precede the next expiry")
 		fixture.finishReply(&reader.reply)
 	})
 }

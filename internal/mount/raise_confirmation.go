@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kivane/kivo/client"
@@ -9,32 +8,27 @@ import (
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
-// A rollback can carry only a size that the kernel had while its caller held the inode's lock; see [rollbackDetector].
+// A rollback can carry only a size that the kernel had while its caller held the inode's lock; see [content.Confirmation].
 
 // confirmRaiseLocked follows a notification that has raised the size. A write may have read the old size until the inode's lock has been free.
 func (cache *sizeCache) confirmRaiseLocked(inode client.Inode, node *node) {
-	state := &node.size
-	if state.raiseConfirmed != nil || state.rollback.lowestSize >= node.pages.knownSize || !slices.ContainsFunc(node.pages.files, (*openFile).isWritable) {
+	if _, isNeeded := node.content.BeginConfirmation(); !isNeeded || node.raiseConfirmed != nil || node.content.GetFileCounts().Writers == 0 {
 		return
 	}
-	state.raiseConfirmed = make(chan struct{})
+	node.raiseConfirmed = make(chan struct{})
 	go func() {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
-		for state.rollback.lowestSize < node.pages.knownSize {
-			size, startTime := node.pages.knownSize, time.Now()
+		for confirmation, isNeeded := node.content.BeginConfirmation(); isNeeded; confirmation, isNeeded = node.content.BeginConfirmation() {
 			cache.mu.Unlock()
 			if cache.kernel.WaitForInodeLock(supervisor.Target{NodeID: cache.getNodeID(inode)}) != nil {
 				time.Sleep(replySlack)
 			}
 			cache.mu.Lock()
-			state.rollback.lowestSize = max(state.rollback.lowestSize, min(size, node.pages.knownSize))
-			if startTime.After(state.rollback.confirmTime) {
-				state.rollback.confirmTime = startTime
-			}
+			node.content.EndConfirmation(confirmation)
 		}
-		close(state.raiseConfirmed)
-		state.raiseConfirmed = nil
+		close(node.raiseConfirmed)
+		node.raiseConfirmed = nil
 	}()
 }
 
@@ -44,7 +38,7 @@ func (cache *sizeCache) waitForConfirmedRaise(inode client.Inode, timeout time.D
 	cache.mu.Lock()
 	node := cache.nodes.useNode(inode, time.Now())
 	cache.confirmRaiseLocked(inode, node)
-	confirmed := node.size.raiseConfirmed
+	confirmed := node.raiseConfirmed
 	cache.mu.Unlock()
 	if confirmed != nil {
 		wait.UntilClosed(confirmed, timeout)

@@ -1,9 +1,7 @@
 package mount
 
 import (
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/content"
@@ -23,7 +21,7 @@ func (cache *cacheCore) dropUnlockedPages(inode client.Inode, node *node, bytes 
 	pages := bytes.RoundToPages()
 	var dropped chan struct{}
 	for {
-		locked, waiterAdded := cache.findWaiter(node, pages, skipsFills)
+		locked, fillAdded := node.content.FindSkippedPages(pages, skipsFills)
 		if !locked.IsEmpty() {
 			var parts sync.WaitGroup
 			parts.Go(func() {
@@ -43,37 +41,8 @@ func (cache *cacheCore) dropUnlockedPages(inode client.Inode, node *node, bytes 
 		select {
 		case <-dropped:
 			return
-		case <-waiterAdded:
+		case <-fillAdded:
 		}
-	}
-}
-
-// findWaiter returns the pages of a waiter that overlaps pages, or else a channel that is closed when a waiter is added.
-func (cache *cacheCore) findWaiter(node *node, pages content.Range, skipsFills bool) (content.Range, <-chan struct{}) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if index := slices.IndexFunc(node.size.blockedFills, pages.Overlaps); index >= 0 {
-		return node.size.blockedFills[index], nil
-	}
-	if index := slices.IndexFunc(node.size.fills, pages.Overlaps); skipsFills && index >= 0 {
-		return node.size.fills[index].RoundToPages(), nil
-	}
-	mapping := &node.pages.mapping
-	for _, waiter := range mapping.waiters {
-		if waiter.pages.Overlaps(pages) {
-			return waiter.pages, nil
-		}
-	}
-	if mapping.waiterAdded == nil {
-		mapping.waiterAdded = make(chan struct{})
-	}
-	return content.Range{}, mapping.waiterAdded
-}
-
-func (mapping *mappingState) announceWaiterLocked() {
-	if mapping.waiterAdded != nil {
-		close(mapping.waiterAdded)
-		mapping.waiterAdded = nil
 	}
 }
 
@@ -83,7 +52,5 @@ func (cache *cacheCore) notifyDrop(inode client.Inode, node *node, pages content
 	_ = cache.runDrop(node, func() error {
 		return cache.kernel.DropRange(cache.getNodeID(inode), pages.Start, pages.End-pages.Start, waitsForLocks)
 	})
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node.permissions.noteDiscard(time.Now())
+	cache.noteDiscard(node)
 }

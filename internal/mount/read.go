@@ -21,12 +21,6 @@ func (result readResult) Bytes([]byte) ([]byte, fuse.Status) { return result, fu
 func (result readResult) Size() int                          { return len(result) }
 func (readResult) Done()                                     {}
 
-// pageLease says that data of a content version or a later one may enter the page cache until deadline.
-type pageLease struct {
-	version  uint64
-	deadline time.Time
-}
-
 func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	file, handle, err := handler.getOpenFile(input.Fh)
 	if err == nil {
@@ -40,7 +34,7 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	read := handler.readDirect
 	if handler.prefix.IsPageRead() {
 		read = handler.fillPages
-		handler.cache.mappings.noteFillCaller(&handler.reply, &file.node.pages.mapping)
+		handler.cache.mappings.noteFillCaller(&handler.reply, &file.node.mapping)
 	} else {
 		handler.cache.mappings.beginDirectRead(&handler.reply, content.NewRange(input.Offset, len(buffer)))
 		if err := handler.cache.mappings.prepareDirectRead(handler.ctx, handler.reply.directRead); err != nil {
@@ -66,7 +60,7 @@ func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer
 		cache.dropRange(file.inode, file.node, content.NewRange(offset, len(buffer)))
 	}
 	size, err := handle.ReadAt(handler.ctx, buffer, int64(offset))
-	if err != nil || !cache.pages.mayLagRead(file.node, content.NewRange(offset, size)) {
+	if err != nil || !file.node.content.MayLagRead(content.NewRange(offset, size)) {
 		return size, err
 	}
 	fetchTime := time.Now()
@@ -84,7 +78,8 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 		return 0, errMappingRefused
 	}
 	requested := content.NewRange(offset, len(buffer))
-	defer handler.cache.sizes.trackFill(file.node, requested)()
+	file.node.content.BeginFill(requested)
+	defer file.node.content.EndFill(requested)
 	handler.startWatch(file.inode)
 	writeLease, err := handler.enterMappingLease(handler.ctx, file, requested)
 	if err != nil {
@@ -97,30 +92,30 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 	if err := handler.refreshBeforeFill(file); err != nil {
 		return 0, err
 	}
-	var lease pageLease
+	var lease content.ReadLease
 	size, err := handler.readWithinSize(file, writeLease, requested, func() (size int, err error) {
 		if lease, err = handler.acquirePageLease(file); err != nil {
 			return 0, err
 		}
-		handler.cache.pages.noteFill(file.node, writeLease, requested)
+		handler.cache.pages.noteFill(file, writeLease, requested)
 		startTime := time.Now()
-		if size, err = handle.ReadLatestAt(handler.ctx, buffer, int64(offset)); err != nil || handler.cache.pages.getRecallTime(file.node).Before(startTime) {
+		if size, err = handle.ReadLatestAt(handler.ctx, buffer, int64(offset)); err != nil || file.node.content.GetRecallTime().Before(startTime) {
 			return size, err
 		}
 		// The recall has not waited for these pages. Further ones could starve the fill, and drop them right after it.
 		return handle.ReadLatestAt(handler.ctx, buffer, int64(offset))
 	})
 	if err == nil {
-		handler.reply.pageDeadline = handler.cache.pages.finishFill(file, lease, content.NewRange(offset, size), size < len(buffer))
+		handler.reply.pageDeadline = file.node.content.EndRead(lease, content.NewRange(offset, size), size < len(buffer))
 	}
 	return size, err
 }
 
 // acquirePageLease returns a lease that leaves time to write the reply.
-func (handler *handler) acquirePageLease(file *openFile) (pageLease, error) {
+func (handler *handler) acquirePageLease(file *openFile) (content.ReadLease, error) {
 	for renewalCount := 0; ; renewalCount++ {
 		lease, err := handler.cache.pages.beginFill(file)
-		if err != nil || time.Until(lease.deadline) > fusedev.MaxWriteDelay {
+		if err != nil || time.Until(lease.Deadline) > fusedev.MaxWriteDelay {
 			return lease, err
 		}
 		if renewalCount > 0 {
@@ -128,60 +123,32 @@ func (handler *handler) acquirePageLease(file *openFile) (pageLease, error) {
 			time.Sleep(fusedev.ExpiryPeriod)
 		}
 		if err := handler.renewPages(handler.ctx, file.inode); err != nil {
-			return pageLease{}, err
+			return content.ReadLease{}, err
 		}
 	}
 }
 
 // beginFill notes that a READ of file is about to fill pages.
-func (cache *pageCache) beginFill(file *openFile) (pageLease, error) {
+func (cache *pageCache) beginFill(file *openFile) (content.ReadLease, error) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if cache.recalls.isStopped {
-		return pageLease{}, errStopping
+		return content.ReadLease{}, errStopping
 	}
-	pages := &file.node.pages
-	cache.addPagesLocked(file.node, pages.latestVersion)
-	// A page that is filled after a write reflects it too, until the commit changes the version.
-	pages.isWritten = pages.isWritten || file.slot.IsDirty.Load()
-	return pageLease{pages.latestVersion, pages.deadline}, nil
+	lease, actions := file.node.content.BeginRead(file.slot.IsDirty.Load())
+	cache.performLocked(file.inode, file.node, actions)
+	return lease, nil
 }
 
-// finishFill returns the deadline of bytes that were read under lease.
-func (cache *pageCache) finishFill(file *openFile, lease pageLease, read content.Range, isShort bool) time.Time {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	pages := &file.node.pages
-	if isShort {
-		// The kernel takes a short read for the end of the file.
-		pages.knownSize = min(pages.knownSize, read.End)
-		file.node.size.rollback.lowestSize = min(file.node.size.rollback.lowestSize, read.End)
+// noteFill precedes the read of pages. writeLease may be nil.
+func (cache *pageCache) noteFill(file *openFile, writeLease *mappingLease, pages content.Range) {
+	var lease *content.Lease
+	if writeLease != nil {
+		lease = writeLease.Lease
 	}
-	if writeLease := pages.mapping.lease; writeLease != nil && !read.IsEmpty() {
-		writeLease.noteSizeLocked(read.End)
-	}
-	if pages.latestVersion == lease.version {
-		return pages.deadline
-	}
-	return lease.deadline
-}
-
-func (cache *pageCache) getRecallTime(node *node) time.Time {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	return node.pages.recallTime
-}
-
-func (cache *pageCache) mayLagRead(node *node, read content.Range) bool {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	return node.pages.mayLagRead(read)
-}
-
-func (cache *pageCache) noteFill(node *node, writeLease *mappingLease, pages content.Range) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node.pages.mapping.pins.writeBacks.noteFill(pages)
-	cache.pins.disruptReads(node, pages)
-	node.pages.noteFill(writeLease, pages)
+	file.node.mapping.pins.writeBacks.noteFill(pages)
+	cache.pins.disruptReads(file.node, pages)
+	cache.performLocked(file.inode, file.node, file.node.content.NoteFill(pages, lease))
 }

@@ -99,12 +99,12 @@ func (handler *handler) admitDirectRead(data []byte) error {
 func (handler *handler) excludeExpiry(read *directRead) (earliest time.Time, _ error) {
 	cache := handler.cache
 	for _, lease := range cache.mappings.listBufferLeases(read) {
-		deadline := cache.pages.getPageDeadline(lease.node)
+		deadline := lease.node.getPageDeadline()
 		if time.Until(deadline) <= fusedev.MaxWriteDelay {
 			if err := handler.renewPages(handler.ctx, lease.identity); err != nil {
 				return time.Time{}, read.getRefusal()
 			}
-			if deadline = cache.pages.getPageDeadline(lease.node); time.Until(deadline) <= fusedev.MaxWriteDelay {
+			if deadline = lease.node.getPageDeadline(); time.Until(deadline) <= fusedev.MaxWriteDelay {
 				// The reply misses this deadline, and the client's lease is extended or ends meanwhile.
 				time.Sleep(fusedev.MaxWriteDelay)
 			}
@@ -139,10 +139,8 @@ func (cache *mappingCache) listBufferLeases(read *directRead) (leases []*mapping
 }
 
 // getPageDeadline returns when the supervisor may drop the pages of node. That is never the zero time.
-func (cache *pageCache) getPageDeadline(node *node) time.Time {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if deadline := node.pages.getDeadline(); !deadline.IsZero() {
+func (node *node) getPageDeadline() time.Time {
+	if deadline, _ := node.content.GetPageDeadline(); !deadline.IsZero() {
 		return deadline
 	}
 	return time.Now()
@@ -164,13 +162,13 @@ func (cache *mappingCache) waitForDrops(ctx context.Context, read *directRead) (
 	for {
 		cache.mu.Lock()
 		cache.setPinnedNodesLocked(read)
-		index := slices.IndexFunc(read.pinnedNodes, func(node *node) bool { return node.pages.mapping.pins.activeDropCount > 0 })
+		index := slices.IndexFunc(read.pinnedNodes, func(node *node) bool { return node.mapping.pins.activeDropCount > 0 })
 		// No check helps a read with hidden mappings, which the drop may be waiting for.
 		if index < 0 || !read.pinned.IsComplete {
 			defer cache.mu.Unlock()
 			return read.disruptionCount, nil
 		}
-		dropsEnded := read.pinnedNodes[index].pages.mapping.pins.dropsEnded
+		dropsEnded := read.pinnedNodes[index].mapping.pins.dropsEnded
 		cache.mu.Unlock()
 		select {
 		case <-dropsEnded:
@@ -184,7 +182,7 @@ func (cache *mappingCache) setPinnedNodesLocked(read *directRead) {
 	read.pinnedNodes = nil
 	for inode := range read.pinned.Buffers {
 		for _, node := range cache.pins.nodes[client.Inode(inode)] {
-			read.pinnedNodes, node.pages.mapping.pins.isReadBuffer = append(read.pinnedNodes, node), true
+			read.pinnedNodes, node.mapping.pins.isReadBuffer = append(read.pinnedNodes, node), true
 		}
 	}
 	if !read.pinned.IsComplete {
@@ -222,7 +220,7 @@ func (read *directRead) getRefusal() error {
 
 func (cache *mappingCache) mayBeDetached(read *directRead, node *node) bool {
 	cache.mu.Lock()
-	state, unpinnedTime := &node.pages.mapping.pins, cache.pins.getUnpinnedTime(read.threadID)
+	state, unpinnedTime := &node.mapping.pins, cache.pins.getUnpinnedTime(read.threadID)
 	buffers := read.pinned.Buffers[uint64(state.inode)]
 	writtenBack, _ := state.writeBacks.listWrittenBack(buffers, unpinnedTime)
 	// The request for the copy of a page can arrive after the page's drop.

@@ -31,12 +31,12 @@ func (handler *handler) bufferCleanedPages(read *directRead) error {
 }
 
 func (handler *handler) bufferCleanedPagesOf(read *directRead, node *node) (isSuccessful bool) {
-	cache, mapping := handler.cache, &node.pages.mapping
+	cache, mapping := handler.cache, &node.mapping
 	defer mapping.lockForWriteBack()()
 	cache.mu.Lock()
 	buffers := read.pinned.Buffers[uint64(mapping.pins.inode)]
 	writtenBack, _ := mapping.pins.writeBacks.listWrittenBack(buffers, cache.pins.getUnpinnedTime(read.threadID))
-	files := slices.Clone(node.pages.files)
+	files := slices.Clone(node.files)
 	cache.mu.Unlock()
 	if len(writtenBack) == 0 {
 		return true
@@ -56,7 +56,7 @@ func (handler *handler) bufferCleanedPagesOf(read *directRead, node *node) (isSu
 		}
 		if err := handler.bufferStores(file, file.handle.Load(), offset, data); err != nil {
 			// The error may be the only report of earlier stores.
-			if !errors.Is(err, errUnleasedPages) && handler.ctx.Err() == nil {
+			if !errors.Is(err, content.ErrUnleasedPages) && handler.ctx.Err() == nil {
 				handler.markLostWrites(file)
 				handler.refuseMapping(file, err)
 			}
@@ -70,7 +70,7 @@ func (handler *handler) bufferCleanedPagesOf(read *directRead, node *node) (isSu
 func (cache *mappingCache) repairWriteBack(node *node, offset uint64, data []byte) {
 	written := content.NewRange(offset, len(data))
 	cache.mu.Lock()
-	node.pages.mapping.pins.writeBacks.noteWriteBack(written.RoundToPages(), time.Now())
+	node.mapping.pins.writeBacks.noteWriteBack(written.RoundToPages(), time.Now())
 	reads := cache.pins.disruptReads(node, written)
 	cache.mu.Unlock()
 	for read, buffers := range reads {
@@ -91,7 +91,7 @@ func (pins *pinTable) disruptReads(node *node, pages content.Range) map[*directR
 		if !slices.Contains(read.pinnedNodes, node) || !read.pinned.IsExact {
 			continue
 		}
-		buffers := threadinfo.ClipToFileRange(read.pinned.Buffers[uint64(node.pages.mapping.pins.inode)], pages.Start, pages.End)
+		buffers := threadinfo.ClipToFileRange(read.pinned.Buffers[uint64(node.mapping.pins.inode)], pages.Start, pages.End)
 		if len(buffers) > 0 && !read.isAdmitted {
 			read.disruptionCount++
 		} else if len(buffers) > 0 && !read.pinned.IsAmbiguous {

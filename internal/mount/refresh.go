@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 )
 
@@ -52,13 +51,10 @@ func (handler *handler) refreshPagesFor(reply *reply, inode client.Inode, attrib
 
 // refreshAfterOpen raises the size for a new reader. The other readers must first lose the page at the old end of the file.
 func (handler *handler) refreshAfterOpen(file *openFile, size uint64) {
-	handler.cache.mu.Lock()
-	dropped, isNeeded := file.node.pages.dropped, file.node.pages.knownSize < size
-	handler.cache.mu.Unlock()
-	if !isNeeded {
+	if !file.node.content.MayBeBelow(size) {
 		return
 	}
-	if dropped != nil {
+	if dropped := file.node.content.GetDrop(); dropped != nil {
 		<-dropped
 	}
 	handler.cache.sizes.raiseSize(file.inode, size, handler.reply.fetchTime, false)
@@ -79,11 +75,11 @@ func (handler *handler) refreshFile(inode client.Inode) (client.Attributes, erro
 //
 // After the reply the kernel raises its cached size to kernelEnd. If other
 // mounts append too, that lies inside a record, so the size must be beyond it first.
-// After another mount's truncation it lies beyond the end of the file; see [sizeOrder].
+// After another mount's truncation it lies beyond the end of the file; see [content.Inode].
 // An error here is left to the next fsync or close, since the append may still commit.
 func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
-	if !handler.cache.pages.noteAppend(file) {
-		handler.cache.pages.noteAppendEnd(file.node, kernelEnd, kernelEnd)
+	if !file.node.content.NoteAppend() {
+		file.node.content.NoteAppendEnd(kernelEnd, kernelEnd)
 		return
 	}
 	fetchTime := time.Now()
@@ -91,60 +87,35 @@ func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 	if err != nil {
 		return
 	}
-	handler.cache.pages.noteAppendEnd(file.node, kernelEnd, attributes.Size)
+	file.node.content.NoteAppendEnd(kernelEnd, attributes.Size)
 	_ = handler.refreshPages(file.inode, &attributes, fetchTime)
-}
-
-// noteAppendEnd precedes a reply that raises the kernel's size to kernelEnd. If that is the file's size, it needs no notification.
-func (cache *pageCache) noteAppendEnd(node *node, kernelEnd, size uint64) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if size == kernelEnd {
-		node.pages.knownSize = max(node.pages.knownSize, size)
-	} else if size < kernelEnd {
-		node.size.excessEnds = node.size.excessEnds.ExtendTo(content.NewRange(kernelEnd, 1))
-	}
 }
 
 // raiseBeyondExcess keeps a fill that ends at end from being cut inside a record, at the end of an append that the file has since outgrown.
 func (handler *handler) raiseBeyondExcess(file *openFile, end uint64) error {
-	cache, state := handler.cache, &file.node.size
-	cache.mu.Lock()
-	excessEnds := state.excessEnds
-	cache.mu.Unlock()
-	if excessEnds.IsEmpty() || end <= excessEnds.Start {
+	excessEnds, mayBeCut := file.node.content.GetExcessEnds(end)
+	if !mayBeCut {
 		return nil
 	}
 	fetchTime := time.Now()
 	attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.GetInode(file.inode))
-	if err != nil {
+	if err != nil || !file.node.content.BeginRaiseBeyondExcess(excessEnds, attributes.Size) {
 		return err
 	}
-	cache.mu.Lock()
-	// A fill cannot drop pages. The reader stops at a padded one anyway, and at the size of a reload.
-	canRaise := state.getPaddedBytes(attributes.Size).IsEmpty() && len(state.reloadSizes) == 0
-	if canRaise && state.excessEnds == excessEnds {
-		state.excessEnds.Start = max(excessEnds.Start, attributes.Size)
-	}
-	if !canRaise || file.node.pages.knownSize >= attributes.Size {
-		cache.mu.Unlock()
-		return nil
-	}
-	cache.sizes.beginAdmittedRaiseLocked(file.inode, file.node, attributes.Size, true)
-	cache.mu.Unlock()
-	return cache.sizes.finishRaise(file.inode, file.node, attributes.Size, fetchTime)
+	return handler.cache.sizes.finishRaise(file.inode, file.node, attributes.Size, fetchTime)
 }
 
 // refreshBeforeFill raises a size that is marked as stale when a READ shows that it limits a reader.
 // It cannot wait for a drop, which the READ itself blocks. So a size is marked as stale only while the
 // file has no pages, and the other READ requests fill none until it has been raised.
 func (handler *handler) refreshBeforeFill(file *openFile) error {
-	if _, isSizeStale := handler.cache.pages.addCachedReader(file); !isSizeStale {
+	handler.cache.pages.addCachedReader(file)
+	if _, isSizeStale := file.node.content.GetUncheckedAppends(); !isSizeStale {
 		return nil
 	}
 	file.node.sizeCheck.Lock()
 	defer file.node.sizeCheck.Unlock()
-	sequence, isSizeStale := handler.cache.pages.addCachedReader(file)
+	sequence, isSizeStale := file.node.content.GetUncheckedAppends()
 	if !isSizeStale {
 		return nil
 	}
@@ -156,9 +127,7 @@ func (handler *handler) refreshBeforeFill(file *openFile) error {
 	if handler.cache.pages.beginRefresh(&handler.reply, file.inode, &attributes) == nil {
 		handler.cache.sizes.raiseSize(file.inode, attributes.Size, fetchTime, true)
 	}
-	handler.cache.mu.Lock()
-	defer handler.cache.mu.Unlock()
-	file.node.pages.checkedSizeSequence = max(file.node.pages.checkedSizeSequence, sequence)
+	file.node.content.NoteCheckedAppends(sequence)
 	return nil
 }
 
@@ -225,28 +194,14 @@ func (cache *pageCache) noteRefresh(reply *reply, inode client.Inode, attributes
 	}
 }
 
-// noteAppend reports whether the file has readers that may be using the page cache.
-func (cache *pageCache) noteAppend(file *openFile) bool {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	pages := &file.node.pages
-	if pages.cachedReaderCount > 0 || pages.readerCount > 0 && (pages.hasPages || pages.dropped != nil) {
-		return true
-	}
-	pages.sizeSequence++
-	return false
-}
-
 // addCachedReader notes that file fills pages, as sendfile and mappings do even with direct I/O.
-func (cache *pageCache) addCachedReader(file *openFile) (sizeSequence uint64, isSizeStale bool) {
+func (cache *pageCache) addCachedReader(file *openFile) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	pages := &file.node.pages
 	if file.isDirect {
 		file.isDirect = false
-		pages.cachedReaderCount++
+		file.node.content.AddCachedReader()
 	}
-	return pages.sizeSequence, pages.sizeSequence != pages.checkedSizeSequence
 }
 
 // isOpen reports whether inode is open in any mode.
@@ -254,5 +209,5 @@ func (cache *pageCache) isOpen(inode client.Inode) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node := cache.nodes.active[inode]
-	return node != nil && len(node.pages.files) > 0
+	return node != nil && len(node.files) > 0
 }

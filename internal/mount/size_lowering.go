@@ -3,7 +3,6 @@ package mount
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
@@ -26,17 +25,17 @@ func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease,
 		if err == nil {
 			err = handler.raiseBeyondExcess(file, end)
 		}
-		if err != nil || end == requested.End || cache.sizes.admitShortFill(file.node, end) {
+		if err != nil || end == requested.End || file.node.content.AdmitShortFill(end) {
 			return size, err
 		}
 		if !isLowering {
 			// The file may only have grown since the read.
-			cache.sizes.beginLowering(file.node, requested.RoundToPages(), end)
-			defer cache.sizes.endLowering(file.node)
-			defer cache.sizes.notePaddedReader(file.node, handler.reply.threadID)
+			file.node.beginLowering(requested.RoundToPages(), end)
+			defer file.node.content.EndLowering()
+			defer file.node.content.AddPaddedReader(handler.reply.threadID, retentionTime)
 			if writeLease != nil {
 				pin := writeLease.pin.HoldLease()
-				defer func() { go cache.sizes.releaseAfterReloads(file.node, pin) }()
+				defer func() { go file.node.releaseAfterReloads(pin) }()
 			}
 			isLowering = true
 			continue
@@ -56,11 +55,11 @@ func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease,
 			// That unlocks the pages. The kernel reports no failure of a readahead, and reads them one at a time.
 			return 0, syscall.EINTR
 		}
-		cache.sizes.addPadding(file.node, end)
+		file.node.content.AddPadding(end)
 		err = cache.sizes.lowerSize(target, file.node, end)
 		// Only the waits between attempts count. A read or a reload may wait for another region, and then be outdated.
 		deadline := time.Now().Add(remainingTime)
-		if errors.Is(err, supervisor.ErrLargerSize) && cache.sizes.yieldToAllocation(file.node, requested.RoundToPages(), end, &deadline) {
+		if errors.Is(err, supervisor.ErrLargerSize) && file.node.yieldToAllocation(requested.RoundToPages(), end, &deadline) {
 			remainingTime = time.Until(deadline)
 			continue
 		}
@@ -86,78 +85,33 @@ func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease,
 	}
 }
 
-// admitShortFill is [sizeOrder.admitShortFill].
-func (cache *sizeCache) admitShortFill(node *node, end uint64) bool {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	return node.size.admitShortFill(end)
-}
-
-// beginLowering returns when no raise is in progress, for a caller that has locked pages and seen the size end. endLowering follows.
-func (cache *sizeCache) beginLowering(node *node, pages content.Range, end uint64) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	cache.beginLoweringLocked(node, pages, end)
-}
-
-func (cache *sizeCache) beginLoweringLocked(node *node, pages content.Range, end uint64) {
-	node.size.beginLowering(end)
-	cache.blockFillLocked(node, pages, func() bool { return node.size.raiseCount == 0 })
-}
-
-// blockFillLocked is waitForSizeLocked for a fill of pages that reads again afterwards.
-func (cache *sizeCache) blockFillLocked(node *node, pages content.Range, isReady func() bool) {
-	state := &node.size
-	state.blockedFills = append(state.blockedFills, pages)
-	node.pages.mapping.announceWaiterLocked()
-	cache.waitForSizeLocked(state, isReady)
-	state.blockedFills = removeOne(state.blockedFills, pages)
-}
-
-// blockFill makes drops skip the pages of a fill that has not read yet, until the result is called.
-func (cache *sizeCache) blockFill(node *node, pages content.Range) (unblock func()) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node.size.blockedFills = append(node.size.blockedFills, pages)
-	node.pages.mapping.announceWaiterLocked()
-	return func() {
-		cache.mu.Lock()
-		defer cache.mu.Unlock()
-		node.size.blockedFills = removeOne(node.size.blockedFills, pages)
+// beginLowering returns when no raise is in progress, for a fill that has locked pages, has seen the size end, and reads again.
+func (node *node) beginLowering(pages content.Range, end uint64) {
+	if node.content.BeginLowering(end); node.content.CheckNoRaise() != nil {
+		node.content.BlockFill(pages)
+		defer node.content.UnblockFill(pages)
+		waitUntilAdmitted(node.content.CheckNoRaise)
 	}
 }
 
 // yieldToAllocation suspends the caller's lowering until admitAllocation has returned, which renews deadline, or until deadline.
 // It reports whether it did.
-func (cache *sizeCache) yieldToAllocation(node *node, pages content.Range, end uint64, deadline *time.Time) bool {
-	state := &node.size
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	isExpired := !time.Now().Before(*deadline)
-	if !state.isAllocating || isExpired {
+func (node *node) yieldToAllocation(pages content.Range, end uint64, deadline *time.Time) bool {
+	retry := node.content.CheckNoAllocation()
+	if retry == nil || !time.Now().Before(*deadline) {
 		return false
 	}
-	defer time.AfterFunc(time.Until(*deadline), func() {
-		cache.mu.Lock()
-		defer cache.mu.Unlock()
-		isExpired = true
-		state.wakeWaiters()
-	}).Stop()
-	state.loweringCount--
-	state.wakeWaiters()
-	cache.blockFillLocked(node, pages, func() bool { return !state.isAllocating || isExpired })
-	if !isExpired {
+	node.content.BlockFill(pages)
+	defer node.content.UnblockFill(pages)
+	node.content.EndLowering()
+	for retry != nil && wait.UntilClosed(retry, time.Until(*deadline)) {
+		retry = node.content.CheckNoAllocation()
+	}
+	if retry == nil {
 		*deadline = time.Now().Add(maxLoweringTime)
 	}
-	cache.beginLoweringLocked(node, pages, end)
+	node.beginLowering(pages, end)
 	return true
-}
-
-func (cache *sizeCache) endLowering(node *node) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node.size.loweringCount--
-	node.size.wakeWaiters()
 }
 
 // waitForExtension returns when no caller raises the size beyond end while the pages of the fill are cached.
@@ -166,34 +120,27 @@ func (cache *sizeCache) endLowering(node *node) {
 // So the lock's holder may wait for the fill. For a readahead it then reports false. A single page can be answered,
 // once the caller of the extension sleeps and no other fill blocks it: it has finished, or drops this page before it raises the size.
 func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, pages content.Range, end uint64) bool {
-	state := &node.size
-	cache.mu.Lock()
-	pending := state.getExtensionBeyond(end)
-	cache.mu.Unlock()
+	pending := node.content.GetExtensionBeyond(end)
 	if pending == nil {
 		return true
 	}
 	locked := make(chan struct{})
 	go func() {
 		defer close(locked)
-		err := cache.kernel.WaitForInodeLock(target) // After an error, lowerSize fails too.
-		cache.mu.Lock()
-		defer cache.mu.Unlock()
-		if err == nil && state.extension == pending {
-			state.extension = nil
+		// After an error, lowerSize fails too.
+		if cache.kernel.WaitForInodeLock(target) == nil {
+			node.content.EndExtension(pending)
 		}
 	}()
-	written := pending.written.RoundToPages()
+	written := pending.Written.RoundToPages()
 	// The caller drops pages in ascending order.
 	mayBlockCaller := func(other content.Range) bool { return other.Overlaps(written) && other.Start > pages.Start }
 	for activeTime := time.Now(); !wait.UntilClosed(locked, blockedNotificationTimeout); {
-		cache.mu.Lock()
-		isPending, isBlockedElsewhere := state.getExtensionBeyond(end) == pending, slices.ContainsFunc(state.fills, mayBlockCaller)
-		cache.mu.Unlock()
+		isPending, isBlockedElsewhere := node.content.GetExtensionBeyond(end) == pending, node.content.HasFill(mayBlockCaller)
 		if !isPending || pages.End-pages.Start > content.PageSize {
 			return !isPending
 		}
-		isAnswered, caller := pending.isAnswered.Load(), cache.readScheduling(pending.threadID)
+		isAnswered, caller := pending.IsAnswered.Load(), cache.readScheduling(pending.ThreadID)
 		if !isAnswered || caller.IsRunnable || isBlockedElsewhere {
 			activeTime = time.Now()
 		} else if !caller.IsHidden && pages.Overlaps(written) || time.Since(activeTime) > replySlack {
@@ -219,16 +166,12 @@ func (cache *sizeCache) lowerSize(target supervisor.Target, node *node, end uint
 // checkSize returns nil if the kernel's size is within end, and only an extension that is already answered can raise it.
 func (cache *sizeCache) checkSize(target supervisor.Target, node *node, end uint64) error {
 	cache.metrics.countNotification("size_check")
-	cache.mu.Lock()
-	check := node.size.beginCheck(end)
-	cache.mu.Unlock()
+	check := node.content.BeginSizeCheck(end)
 	// The kernel then discards every earlier reply with a larger size.
 	_ = cache.kernel.InvalidateAttributes(target.NodeID)
 	err := cache.kernel.CheckSize(target, end)
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node.permissions.noteDiscard(time.Now())
-	if err == nil && !node.size.confirmCheck(check) {
+	cache.noteDiscard(node)
+	if err == nil && !node.content.ConfirmSizeCheck(check) {
 		return supervisor.ErrLargerSize
 	}
 	return err
@@ -249,52 +192,42 @@ func (cache *sizeCache) reloadSize(target supervisor.Target, node *node, end uin
 	}
 }
 
-// startReload has the supervisor send a GETATTR, which answerLowering answers with size. The kernel stores that, and
-// later erases the rest of its page. So size must start a page or its padding, and raises are excluded until then.
+// startReload has the supervisor send a GETATTR, which answerLowering answers with size; see [content.Inode.BeginReload].
 func (cache *sizeCache) startReload(target supervisor.Target, node *node, size uint64) <-chan error {
-	state, result := &node.size, make(chan error, 1)
+	result := make(chan error, 1)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	state.beginLowering(size)
-	state.reloadSizes, state.reloadTarget = append(state.reloadSizes, size), target
-	state.wakeWaiters()
+	node.content.BeginReload(size)
+	node.reloadTarget = target
 	go func() {
 		err := cache.kernel.ReloadAttributes(target)
-		cache.mu.Lock()
-		state.reloadSizes = removeOne(state.reloadSizes, size)
-		node.permissions.noteDiscard(time.Now())
-		cache.mu.Unlock()
-		cache.endLowering(node)
+		cache.noteDiscard(node)
+		node.content.EndReload(size)
 		result <- err
 	}()
 	return result
-}
-
-func (cache *sizeCache) addPadding(node *node, end uint64) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node.size.addPadding(end)
 }
 
 // isResizing reports whether the kernel may ignore lowerings because of a request that waits for no fill.
 func (cache *sizeCache) isResizing(node *node) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	return node.truncation.isInProgress() || node.size.bufferingCount > 0
+	return node.truncation.isInProgress() || node.content.IsBuffering()
 }
 
 // getReloadSize returns the size for a GETATTR of startReload. It reports false for other requests.
 func (cache *sizeCache) getReloadSize(inode client.Inode, threadID uint32) (uint64, bool) {
-	cache.mu.Lock()
-	node := cache.nodes.active[inode]
-	if node == nil || len(node.size.reloadSizes) == 0 || !isSupervisorThread(threadID) {
-		cache.mu.Unlock()
+	node := cache.findNode(inode)
+	if node == nil || node.content.CheckNoReload() == nil || !isSupervisorThread(threadID) {
 		return 0, false
 	}
-	size, target := slices.Min(node.size.reloadSizes), node.size.reloadTarget
-	node.size.noteSize(size)
-	node.pages.knownSize = min(node.pages.knownSize, size)
+	cache.mu.Lock()
+	size, isReloading := node.content.AnswerReload()
+	target := node.reloadTarget
 	cache.mu.Unlock()
+	if !isReloading {
+		return 0, false
+	}
 	// The size may already be lower, for another fill, and this reply would raise it. A later change makes the kernel discard the reply.
 	if cache.kernel.CheckSize(target, size) == nil {
 		_ = cache.kernel.InvalidateAttributes(target.NodeID)

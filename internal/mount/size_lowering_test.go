@@ -20,39 +20,41 @@ func TestLoweringYieldsToAnAllocation(t *testing.T) {
 		cache := &kernelCache{cacheCore: &cacheCore{}}
 		cache.sizes = &sizeCache{cache.cacheCore}
 		file, pages, deadline := &openFile{node: &node{}}, content.Range{Start: 0, End: content.PageSize}, time.Now().Add(maxLoweringTime)
-		state := &file.node.size
-		yield := func() bool { return cache.sizes.yieldToAllocation(file.node, pages, end, &deadline) }
-		cache.sizes.beginLowering(file.node, pages, end)
+		state := &file.node.content
+		yield := func() bool { return file.node.yieldToAllocation(pages, end, &deadline) }
+		file.node.beginLowering(pages, end)
 		require.False(t, yield(), "no allocation is in progress")
 		go (&handler{fileSystem: &fileSystem{cache: cache}}).admitAllocation(file, content.Range{Start: 0, End: 1})
 		synctest.Wait()
 
 		// A second lowering keeps the allocation waiting.
-		cache.sizes.beginLowering(file.node, content.Range{}, end)
+		file.node.beginLowering(content.Range{}, end)
 		require.True(t, yield())
 		require.Equal(t, deadline, time.Now())
 		require.False(t, yield(), "the deadline has passed")
-		cache.sizes.endLowering(file.node)
-		require.Nil(t, state.extension)
+		state.EndLowering()
+		require.Nil(t, state.GetExtensionBeyond(0))
 
 		// A reload does not, because it may wait for the fill.
-		state.beginLowering(end)
-		state.reloadSizes = []uint64{end}
+		state.BeginReload(end)
 		deadline = time.Now().Add(time.Millisecond)
 		require.True(t, yield())
-		require.NotNil(t, state.extension)
+		require.NotNil(t, state.GetExtensionBeyond(0))
 		require.Equal(t, time.Now().Add(maxLoweringTime), deadline)
-		require.Equal(t, 2, state.loweringCount)
+		state.EndReload(end)
+		require.True(t, state.IsInUse(), "the fill has resumed its lowering")
+		state.EndLowering()
+		require.False(t, state.IsInUse())
 	})
 }
 
 func TestRaiseWaitsForAPaddedReaderThatGetsNoProcessor(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
-		scheduleTime, padded := fixture.starveThreads(), &node{}
-		fixture.sizes.notePaddedReader(padded, 1)
+		scheduleTime, padded := fixture.starveThreads(), fixture.useNode(testInode)
+		padded.content.AddPaddedReader(1, retentionTime)
 		fixture.sizes.beginRaise(testInode, padded, 100, false)
 		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replySlack))
-		require.Empty(t, padded.size.paddedReaders)
+		require.Empty(t, padded.content.GetPaddedReaders())
 	})
 }
 
@@ -75,8 +77,8 @@ func TestShortFillFailsOnlyIfTheKernelKeepsALargerSize(t *testing.T) {
 			kernel := &sizeKernel{fakeKernel: fixture.kernel}
 			kernel.checkCount.Store(checkCount)
 			fixture.cacheCore.kernel = kernel
-			file := &openFile{inode: testInode, node: &node{}}
-			file.node.size.noteSize(500)
+			file := &openFile{inode: testInode, node: fixture.useNode(testInode)}
+			file.node.content.NoteReply(content.Reply{Size: 500})
 			reader := &handler{fileSystem: &fileSystem{cache: fixture.kernelCache}}
 			reader.ctx = t.Context()
 			_, err := reader.readWithinSize(file, nil, content.Range{Start: 0, End: content.PageSize}, func() (int, error) {

@@ -30,7 +30,7 @@ func (handler *handler) hasMappableFile(inode client.Inode) bool {
 	handler.cache.mu.Lock()
 	defer handler.cache.mu.Unlock()
 	node := handler.cache.nodes.active[inode]
-	return node != nil && node.pages.mapping.fileCount > 0
+	return node != nil && node.mapping.fileCount > 0
 }
 
 // pinMappableFile returns nil unless hasMappableFile holds.
@@ -43,7 +43,7 @@ func (handler *handler) pinMappableFile(inode client.Inode) (*client.LeaseHold, 
 
 // pinSize precedes the read of the attributes for a SETATTR or LINK. It records the reply as an [erasure].
 func (handler *handler) pinSize(inode client.Inode) (isPinned bool, _ error) {
-	handler.cache.sizes.noteLockHolder(inode)
+	handler.cache.useNode(inode).content.NoteLockHolder()
 	pin, err := handler.pinMappableFile(inode)
 	if err != nil {
 		return false, err
@@ -56,7 +56,7 @@ func (handler *handler) pinSize(inode client.Inode) (isPinned bool, _ error) {
 	return pin != nil, nil
 }
 
-// noteLockedInodes calls noteLockHolder for the open files that the caller of a change of names or extended attributes has locked.
+// noteLockedInodes calls [content.Inode.NoteLockHolder] for the open files that the caller of a change of names or extended attributes has locked.
 func (handler *handler) noteLockedInodes(header *fuse.InHeader, request []byte) {
 	body := request[unsafe.Sizeof(*header):]
 	findInode := func(directoryID uint64, name []byte) client.Inode {
@@ -75,17 +75,15 @@ func (handler *handler) noteLockedInodes(header *fuse.InHeader, request []byte) 
 	}
 	for _, inode := range inodes {
 		if inode != 0 && handler.cache.pages.isOpen(inode) {
-			handler.cache.sizes.noteLockHolder(inode)
+			handler.cache.useNode(inode).content.NoteLockHolder()
 		}
 	}
 }
 
 // releaseAfterReloads releases pin when no reload of node is in progress.
-func (cache *sizeCache) releaseAfterReloads(node *node, pin *client.LeaseHold) {
+func (node *node) releaseAfterReloads(pin *client.LeaseHold) {
 	defer pin.Release()
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	cache.waitForSizeLocked(&node.size, func() bool { return len(node.size.reloadSizes) == 0 })
+	waitUntilAdmitted(node.content.CheckNoReload)
 }
 
 // lowerSizeForWriters returns when the kernel's size is at most that in attributes, which it may replace by later ones, if a
@@ -94,8 +92,8 @@ func (handler *handler) lowerSizeForWriters(inode client.Inode, attributes *clie
 	cache := handler.cache
 	cache.mu.Lock()
 	node := cache.nodes.active[inode]
-	mayBeLarger := node != nil && node.size.upperBound > attributes.Size &&
-		slices.ContainsFunc(node.pages.files, func(file *openFile) bool { return file.isWritable() && file.usesKernelSize() })
+	mayBeLarger := node != nil && node.content.MayExceed(attributes.Size) &&
+		slices.ContainsFunc(node.files, func(file *openFile) bool { return file.isWritable() && file.usesKernelSize() })
 	cache.mu.Unlock()
 	if !mayBeLarger || isSupervisorThread(handler.reply.threadID) {
 		return nil
@@ -115,11 +113,9 @@ func (handler *handler) lowerSizeForWriters(inode client.Inode, attributes *clie
 	} else if pin != nil {
 		defer pin.Release()
 	}
-	cache.mu.Lock()
-	node.size.beginLowering(attributes.Size)
-	cache.sizes.waitForSizeLocked(&node.size, func() bool { return node.size.raiseCount == 0 })
-	cache.mu.Unlock()
-	defer cache.sizes.endLowering(node)
+	node.content.BeginLowering(attributes.Size)
+	defer node.content.EndLowering()
+	waitUntilAdmitted(node.content.CheckNoRaise)
 	for range maxWriterReloadCount {
 		// The file may only have grown since attributes were read.
 		if *attributes, err = handler.getAttributes(handler.ctx, inode); err != nil {

@@ -33,13 +33,11 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	}
 	cache := handler.cache
 	cache.pages.beginWrite(file, false)
-	cache.sizes.noteLockHolder(file.inode)
+	file.node.content.NoteLockHolder()
 	outdated, err := handler.allocate(file, handle, allocation)
 	cache.dropRange(file.inode, file.node, outdated)
 	if err == nil && !allocation.KeepsSize {
-		cache.mu.Lock()
-		file.node.notePendingExtensionLocked(input.Offset + input.Length)
-		cache.mu.Unlock()
+		file.node.content.NoteAllocation(input.Offset + input.Length)
 	}
 	// The kernel extends its size as it does after a write.
 	cache.pages.endWrite(file, &writeRequest{offset: input.Offset + input.Length, isDirect: true}, err == nil && !allocation.KeepsSize)
@@ -51,8 +49,9 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 
 // allocate returns the bytes whose pages must be dropped. To the page cache, an erasure is a direct write of zeros.
 func (handler *handler) allocate(file *openFile, handle *client.Handle, allocation client.Allocation) (outdated content.Range, _ error) {
-	defer handler.cache.sizes.trackBuffering(file.node)()
-	mapping := &file.node.pages.mapping
+	file.node.content.BeginBuffering()
+	defer file.node.content.EndBuffering()
+	mapping := &file.node.mapping
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
 	if err := handle.Allocate(handler.ctx, allocation); err != nil || !allocation.IsErasing {
@@ -63,7 +62,7 @@ func (handler *handler) allocate(file *openFile, handle *client.Handle, allocati
 	if err != nil || erased.IsEmpty() {
 		return content.Range{}, err
 	}
-	return handler.cache.pages.noteDirectWrite(file.node, erased), nil
+	return file.node.content.NoteDirectWrite(erased), nil
 }
 
 // Lseek serves SEEK_DATA and SEEK_HOLE. The kernel handles the other kinds itself.

@@ -152,7 +152,7 @@ func (handler *handler) joinAndWrite(file *openFile, handle *client.Handle, requ
 	}
 	// This caller holds the inode's lock, so the previous one has returned.
 	handler.finishSplitAppend(previous)
-	handler.cache.sizes.noteLockHolder(file.inode)
+	file.node.content.NoteLockHolder()
 	if request.isAppend && request.isDirect {
 		handler.cache.pages.waitForTailReader(file)
 	}

@@ -28,6 +28,14 @@ type tailReader struct {
 	extraWaitCount uint64
 }
 
+// appendState is that of one file. The cache's mutex guards it.
+type appendState struct {
+	// count is that of the direct appends that have begun.
+	count uint64
+	// pause is nil unless appends wait for a reader.
+	pause *appendPause
+}
+
 // appendPause delays the appends to one file. The cache's mutex guards it.
 type appendPause struct {
 	reader   *openFile
@@ -44,45 +52,45 @@ func (cache *pageCache) beginTailRead(file *openFile, handle *client.Handle) (fi
 	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	pages, reader := &file.node.pages, &file.tailReader
-	previousAppendCount := pages.appendCount
-	if limit := firstTailWaitCount + reader.extraWaitCount; pages.appendPause == nil && reader.waitCount >= limit {
+	appends, reader := &file.node.appends, &file.tailReader
+	previousAppendCount := appends.count
+	if limit := firstTailWaitCount + reader.extraWaitCount; appends.pause == nil && reader.waitCount >= limit {
 		reader.waitCount, reader.extraWaitCount = 0, min(2*limit, maxTailWaitCount)-firstTailWaitCount
 		cache.pauseAppendsLocked(file)
 	}
-	pages.limitPauseLocked(file, maxAppendPauseTime)
+	appends.limitPauseLocked(file, maxAppendPauseTime)
 	return func(size int) {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
 		if size == 0 {
 			reader.waitCount = 0
-			pages.limitPauseLocked(file, 0)
+			appends.limitPauseLocked(file, 0)
 			return
 		}
-		if handle.GetAppendWaitCount() != previousWaitCount && pages.appendCount != previousAppendCount {
+		if handle.GetAppendWaitCount() != previousWaitCount && appends.count != previousAppendCount {
 			reader.waitCount++
 		}
-		pages.limitPauseLocked(file, nextReadTimeout)
+		appends.limitPauseLocked(file, nextReadTimeout)
 	}
 }
 
 func (cache *pageCache) pauseAppendsLocked(reader *openFile) {
-	pages := &reader.node.pages
+	appends := &reader.node.appends
 	pause := &appendPause{reader: reader, deadline: time.Now().Add(maxAppendPauseTime), ended: make(chan struct{})}
-	pages.appendPause = pause
+	appends.pause = pause
 	pause.timer = time.AfterFunc(maxAppendPauseTime, func() {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
-		if pages.appendPause == pause {
-			pages.appendPause = nil
+		if appends.pause == pause {
+			appends.pause = nil
 			close(pause.ended)
 		}
 	})
 }
 
 // limitPauseLocked makes the pause for reader, if there is one, end after timeout or at its deadline.
-func (pages *pageState) limitPauseLocked(reader *openFile, timeout time.Duration) {
-	if pause := pages.appendPause; pause != nil && pause.reader == reader {
+func (appends *appendState) limitPauseLocked(reader *openFile, timeout time.Duration) {
+	if pause := appends.pause; pause != nil && pause.reader == reader {
 		pause.timer.Reset(min(timeout, time.Until(pause.deadline)))
 	}
 }
@@ -90,8 +98,8 @@ func (pages *pageState) limitPauseLocked(reader *openFile, timeout time.Duration
 // waitForTailReader precedes a direct append through file.
 func (cache *pageCache) waitForTailReader(file *openFile) {
 	cache.mu.Lock()
-	file.node.pages.appendCount++
-	pause := file.node.pages.appendPause
+	file.node.appends.count++
+	pause := file.node.appends.pause
 	cache.mu.Unlock()
 	if pause != nil {
 		<-pause.ended

@@ -105,36 +105,16 @@ func (cache *sizeCache) waitForTruncatingThread(ctx context.Context, latest *tru
 // noteTruncation comes between a truncation and its reply, which sets the kernel's size. An older size
 // must not be raised afterwards, because the kernel would write back a mapping up to it.
 func (cache *sizeCache) noteTruncation(inode client.Inode, size uint64) {
-	cache.mu.Lock()
-	node := cache.nodes.useNode(inode, time.Now())
-	cache.mu.Unlock()
+	node := cache.useNode(inode)
 	node.resizes.Lock()
 	defer node.resizes.Unlock()
 	node.truncationTime = time.Now()
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node.notePendingExtensionLocked(size)
-	node.pages.knownSize, node.pages.hasKnownSize, node.size.rollback.lowestSize = size, true, size
-	// The caller holds the inode's lock, so no append continues.
-	node.size.rollback.partEnd = 0
-	// The kernel drops the pages if the size changes, and an extension makes the padding a real hole.
-	node.size.padding = padding{}
-}
-
-// notePendingExtensionLocked precedes the change of knownSize to size by a truncation or allocation.
-func (node *node) notePendingExtensionLocked(size uint64) {
-	if size > node.pages.knownSize {
-		node.size.pendingExtensionTime = time.Now()
-	}
+	node.content.NoteTruncation(size)
 }
 
 // raiseSizeForStat precedes the reply to a stat. A truncation can begin before its caller has woken, unseen by waitForTruncation.
 func (cache *sizeCache) raiseSizeForStat(inode client.Inode, size uint64, fetchTime time.Time) {
-	cache.mu.Lock()
-	node := cache.nodes.useNode(inode, time.Now())
-	isNeeded := node.pages.knownSize < size || size > 0 && !node.size.pendingExtensionTime.IsZero()
-	cache.mu.Unlock()
-	if isNeeded {
+	if node := cache.useNode(inode); node.content.MayStatBelow(size) {
 		cache.notifySize(inode, node, size, fetchTime, false)
 	}
 }

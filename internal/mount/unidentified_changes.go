@@ -26,58 +26,17 @@ var errOutdatedSize = fmt.Errorf("the call cannot be identified, and another mou
 
 var errOffsetOfAppend = fmt.Errorf("the call cannot be identified, and has RWF_NOAPPEND: %w", syscall.EOPNOTSUPP)
 
-// rollbackDetector bounds the sizes that the kernel may have put in a request. The cache's mutex guards it.
-type rollbackDetector struct {
-	// lowestSize is a lower bound of the kernel's sizes since the last change by this mount. A notification can raise
-	// the size after a call has read it, whereas a change waits for the inode's lock.
-	lowestSize uint64
-	// raiseTime is that of the last write or size notification. The kernel discards the replies to earlier requests.
-	raiseTime time.Time
-	// confirmTime is the last time at which no call is known to have held an earlier size: the inode's lock was free, or a write ended.
-	confirmTime time.Time
-	// partEnd is the end of the last write if that may be a part of an unidentified append, or 0. The kernel
-	// sends the next part at that offset, although it raises its size only after the last one.
-	partEnd uint64
-}
-
-// noteWrite follows a successful write that ends at end. The kernel has at least knownSize by now.
-func (detector *rollbackDetector) noteWrite(end, knownSize uint64, mayBePart bool, now time.Time) {
-	detector.lowestSize, detector.partEnd = max(detector.lowestSize, end), end
-	detector.raiseTime, detector.confirmTime = now, now
-	if !mayBePart {
-		detector.lowestSize, detector.partEnd = max(detector.lowestSize, knownSize), 0
-	}
-}
-
-// mayBeKernelSize reports whether the call in progress, which holds the inode's lock, may have taken size from the kernel's inode.
-func (cache *sizeCache) mayBeKernelSize(inode client.Inode, size uint64) bool {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	state := &cache.nodes.useNode(inode, time.Now()).size
-	return state.rollback.lowestSize <= size && size <= state.upperBound
-}
-
-// continuesAppend reports whether a write at offset may be the next part of an unidentified append.
-func (cache *sizeCache) continuesAppend(inode client.Inode, offset uint64) bool {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	return offset > 0 && offset == cache.nodes.useNode(inode, time.Now()).size.rollback.partEnd
-}
-
-// hadLargerSize asks the kernel where mayBeKernelSize has only bounds. It reports whether the kernel's size has exceeded size since
+// hadLargerSize asks the kernel where [content.Inode.MayBeKernelSize] has only bounds. It reports whether the kernel's size has exceeded size since
 // the caller took the inode's lock. A raise since then is still unconfirmed, because even a reply's follows a notification.
 func (cache *sizeCache) hadLargerSize(inode client.Inode, size uint64) bool {
 	err := cache.kernel.CheckSize(supervisor.Target{NodeID: cache.getNodeID(inode)}, size)
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	state := &cache.nodes.useNode(inode, time.Now()).size
-	return errors.Is(err, supervisor.ErrLargerSize) && state.raiseCount == 0 && !state.rollback.raiseTime.After(state.rollback.confirmTime)
+	return errors.Is(err, supervisor.ErrLargerSize) && cache.useNode(inode).content.AreRaisesConfirmed()
 }
 
 // hadOtherSize reports whether the call in progress has not taken size from the kernel's inode, for a file of fileSize.
 // A reply may have lowered the kernel's size during the call, so a smaller one counts only if the change replaces no data.
 func (cache *sizeCache) hadOtherSize(inode client.Inode, size, fileSize uint64) bool {
-	if cache.continuesAppend(inode, size) {
+	if cache.useNode(inode).content.ContinuesAppend(size) {
 		return false
 	}
 	target := supervisor.Target{NodeID: cache.getNodeID(inode)}
@@ -92,7 +51,7 @@ func (handler *handler) admitWrite(file *openFile, request *writeRequest) error 
 	} else if request.isAppend {
 		request.mayBePart = true
 		return handler.checkAppendOffset(file, request.offset)
-	} else if !sizes.mayBeKernelSize(file.inode, request.offset) {
+	} else if !file.node.content.MayBeKernelSize(request.offset) {
 		return nil
 	}
 	// No other mount may append between the check and the write.
@@ -122,17 +81,13 @@ func (handler *handler) endRefusedWrite(file *openFile, request *writeRequest) {
 	if request.isDirect {
 		_ = cache.kernel.ReloadAttributes(supervisor.Target{NodeID: cache.getNodeID(file.inode), ThreadID: handler.reply.threadID})
 	}
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	rollback := &file.node.size.rollback
-	rollback.lowestSize, rollback.partEnd = max(rollback.lowestSize, file.node.pages.knownSize), 0
-	rollback.confirmTime = time.Now()
+	file.node.content.NoteRefusedWrite()
 }
 
 // checkAppendOffset refuses an unidentified write through a descriptor with O_APPEND that is known to have RWF_NOAPPEND.
 // Any other one is appended, which destroys nothing.
 func (handler *handler) checkAppendOffset(file *openFile, offset uint64) error {
-	if handler.cache.sizes.continuesAppend(file.inode, offset) || !handler.cache.sizes.hadLargerSize(file.inode, offset) {
+	if file.node.content.ContinuesAppend(offset) || !handler.cache.sizes.hadLargerSize(file.inode, offset) {
 		return nil
 	}
 	handler.logAmbiguousChange(file.inode, errOffsetOfAppend, "write through a descriptor without O_APPEND")
@@ -148,7 +103,7 @@ func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAt
 	}
 	sizes := handler.cache.sizes
 	isTruncation, isIdentified := threadinfo.ReadTruncation(input.Pid)
-	if isTruncation || !isIdentified && !sizes.mayBeKernelSize(inode, input.Size) {
+	if isTruncation || !isIdentified && !sizes.useNode(inode).content.MayBeKernelSize(input.Size) {
 		return nil
 	}
 	// A real ftruncate must not succeed without effect because another mount's change of the size is still buffered.

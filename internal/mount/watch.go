@@ -89,23 +89,23 @@ func (fileSystem *fileSystem) attemptWatch(ctx context.Context, inode client.Ino
 	if node == nil {
 		return true, nil
 	}
-	content, err := fileSystem.inodes.WatchContent(ctx, inode)
+	watched, err := fileSystem.inodes.WatchContent(ctx, inode)
 	if err != nil {
 		return false, err
 	}
-	dropped := cache.pages.observeWatch(request, inode, node, content)
+	dropped := cache.pages.observeWatch(request, inode, node, watched)
 	refreshed := make(chan struct{})
 	go func() {
 		defer close(refreshed)
 		if dropped != nil {
 			<-dropped
 		}
-		cache.sizes.raiseSize(inode, content.Size, request.fetchTime, false)
+		cache.sizes.raiseSize(inode, watched.Size, request.fetchTime, false)
 	}()
 	deadline, _ := ctx.Deadline()
 	cache.pages.waitForRecalledPages(pageDrop{inode, node, refreshed}, deadline)
-	cache.attributes.replaceOwner(inode, content.UID, content.GID)
-	return content.IsLeased, nil
+	cache.attributes.replaceOwner(inode, watched.UID, watched.GID)
+	return watched.IsLeased, nil
 }
 
 // beginWatch returns nil if inode needs no watch.
@@ -113,31 +113,29 @@ func (cache *pageCache) beginWatch(inode client.Inode) *node {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node := cache.nodes.active[inode]
-	if node == nil || node.pages.readerCount == 0 || cache.recalls.isStopped {
+	if node == nil || node.content.GetFileCounts().Readers == 0 || cache.recalls.isStopped {
 		return nil
 	}
-	node.pages.isWatchStarted = true
+	node.isWatchStarted = true
 	return node
 }
 
-// observeWatch starts to drop the pages that are older than content. It returns the drop in progress, or nil.
-func (cache *pageCache) observeWatch(request *reply, inode client.Inode, node *node, content client.WatchedContent) <-chan struct{} {
+// observeWatch starts to drop the pages that are older than watched. It returns the drop in progress, or nil.
+func (cache *pageCache) observeWatch(request *reply, inode client.Inode, node *node, watched client.WatchedContent) <-chan struct{} {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if node.pages.observeVersion(&client.Attributes{ContentVersion: content.Version}, node.pages.mapping.lease.coversAllPagesLocked()) {
-		cache.startDropLocked(inode, node)
-	}
-	if content.IsLeased && !cache.recalls.overlaps(request, getInodeKey(inode)) {
+	cache.performLocked(inode, node, node.content.ObserveVersion(watched.Version))
+	if watched.IsLeased && !cache.recalls.overlaps(request, getInodeKey(inode)) {
 		delete(cache.unwatchedFiles, inode)
 	}
-	return node.pages.dropped
+	return node.content.GetDrop()
 }
 
 func (cache *pageCache) isWatchStarted(inode client.Inode) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node := cache.nodes.active[inode]
-	return node != nil && node.pages.isWatchStarted
+	return node != nil && node.isWatchStarted
 }
 
 func (cache *pageCache) getUnwatchedFiles() []client.Inode {

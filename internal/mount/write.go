@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -15,10 +14,6 @@ import (
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 	"github.com/kivane/kivo/internal/process/wait"
 )
-
-var errUnleasedPages = fmt.Errorf("the dirty pages were filled under a write lease that has ended: %w", syscall.EIO)
-
-var errUnorderedStore = fmt.Errorf("a store to the dirty page may have preceded or followed a write to the same bytes: %w", syscall.EIO)
 
 func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (size uint32, status fuse.Status) {
 	file := handler.files.getFile(input.Fh)
@@ -122,7 +117,7 @@ func (request *writeRequest) getBytes() content.Range {
 // writeData returns when no cached page lacks the data.
 func (handler *handler) writeData(file *openFile, handle *client.Handle, request writeRequest) error {
 	cache := handler.cache
-	cache.sizes.noteLockHolder(file.inode)
+	file.node.content.NoteLockHolder()
 	if err := handler.admitWrite(file, &request); err != nil {
 		return err
 	}
@@ -149,10 +144,19 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 	return err
 }
 
+// beginWrite is called before a WRITE or FALLOCATE.
+func (cache *pageCache) beginWrite(file *openFile, fillsPages bool) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	file.confirmOpenLocked()
+	cache.performLocked(file.inode, file.node, file.node.content.BeginWrite(fillsPages))
+}
+
 // bufferWrite returns the bytes whose pages must be dropped.
 func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, request *writeRequest) (outdated content.Range, err error) {
-	defer handler.cache.sizes.trackBuffering(file.node)()
-	mapping := &file.node.pages.mapping
+	file.node.content.BeginBuffering()
+	defer file.node.content.EndBuffering()
+	mapping := &file.node.mapping
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
 	if err := file.bufferChange(func() error {
@@ -179,9 +183,9 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 		}
 	}
 	if request.isDirect {
-		return handler.cache.pages.noteDirectWrite(file.node, changed), nil
+		return file.node.content.NoteDirectWrite(changed), nil
 	}
-	return handler.cache.pages.noteCachedWrite(file.node, request.getBytes(), changed), nil
+	return file.node.content.NoteCachedWrite(request.getBytes(), changed), nil
 }
 
 // dropAfterWrite drops the pages of outdated. A write through the page cache keeps its last page
@@ -204,60 +208,35 @@ func (cache *pageCache) dropAfterWrite(file *openFile, outdated content.Range, r
 // If another thread does, the writer's next store could precede the drop, and write-back would skip it as superseded.
 // The write counts as the holder if the page stays locked for replySlack without another request. If that was wrong, the page's write-back fails.
 func (cache *pageCache) tryDropLastPage(file *openFile) bool {
-	cache.mu.Lock()
-	page := file.node.pages.lastPage
-	cache.mu.Unlock()
-	if !page.mayBeCached {
+	page, mayBeCached := file.node.content.GetLastWrittenPage()
+	if !mayBeCached {
 		return false
 	}
 	dropped := make(chan struct{})
 	go func() {
 		defer close(dropped)
-		cache.dropRange(file.inode, file.node, page.bytes)
+		cache.dropRange(file.inode, file.node, page)
 	}()
-	if wait.UntilClosed(dropped, replySlack) {
-		return true
+	if !wait.UntilClosed(dropped, replySlack) && file.node.content.AbandonLastPageDrop(page) {
+		return false
 	}
-	cache.mu.Lock()
-	hasOtherHolder := file.node.pages.lastPage.hasOtherRequest || slices.ContainsFunc(file.node.size.fills, page.bytes.Overlaps)
-	if lease := file.node.pages.mapping.lease; lease != nil && !hasOtherHolder {
-		lease.undroppedPages = append(lease.undroppedPages, page.bytes)
-	}
-	cache.mu.Unlock()
-	if hasOtherHolder {
-		<-dropped
-	}
-	return hasOtherHolder
+	<-dropped
+	return true
 }
 
 // endWrite follows the WRITE of a system call. The kernel extends its size to the end of a successful one.
 func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSuccessful bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	pages := &file.node.pages
-	if !request.isDirect {
-		pages.cachedWriteCount--
-	}
-	pages.mapping.overwritten = content.Range{}
-	if lease := pages.mapping.lease; lease != nil {
-		lease.limitValidityLocked()
-	}
 	file.node.permissions.noteDiscard(time.Now())
-	if !isSuccessful && request.isAppend {
-		// The error may report that earlier appends were lost.
-		file.node.size.noteLostAppends()
-	}
-	if isSuccessful && !request.isAppend {
-		pages.knownSize = max(pages.knownSize, request.getBytes().End)
-	}
-	if isSuccessful {
-		file.node.size.rollback.noteWrite(request.getBytes().End, pages.knownSize, request.mayBePart, time.Now())
-	}
+	cache.performLocked(file.inode, file.node, file.node.content.EndWrite(content.Write{
+		End: request.getBytes().End, IsCached: !request.isDirect, IsAppend: request.isAppend, IsSuccessful: isSuccessful, MayBePart: request.mayBePart,
+	}))
 }
 
 // writeBack buffers the stores in dirty pages.
 func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset uint64, data []byte) error {
-	defer file.node.pages.mapping.lockForWriteBack()()
+	defer file.node.mapping.lockForWriteBack()()
 	handler.cache.pages.beginWrite(file, false)
 	handler.cache.mappings.repairWriteBack(file.node, offset, data)
 	return handler.bufferStores(file, handle, offset, data)
@@ -276,11 +255,12 @@ func (mapping *mappingState) lockForWriteBack() (unlock func()) {
 func (handler *handler) bufferStores(file *openFile, handle *client.Handle, offset uint64, data []byte) error {
 	cache := handler.cache
 	dirty := content.NewRange(offset, len(data))
-	lease, parts, size, err := cache.pages.selectWriteBack(file.node, dirty)
-	if errors.Is(err, errUnorderedStore) {
+	lease, selected, err := cache.pages.selectWriteBack(file.node, dirty)
+	parts, size := selected.Parts, selected.CheckedSize
+	if errors.Is(err, content.ErrUnorderedStore) {
 		err = handler.checkSkippedBytes(handle, offset, data, parts)
 	}
-	if lease == nil || err != nil {
+	if !selected.IsLeased || err != nil {
 		return err
 	}
 	if len(parts) > 0 && size < parts[len(parts)-1].End {
@@ -291,7 +271,7 @@ func (handler *handler) bufferStores(file *openFile, handle *client.Handle, offs
 		}
 		size = attributes.Size
 	}
-	if err := cache.sizes.checkErasedBytes(file.node, offset, data, parts, func(saved []byte) (int, error) {
+	if err := file.node.content.CheckErasedBytes(offset, data, parts, func(saved []byte) (int, error) {
 		return handle.ReadAt(handler.ctx, saved, int64(offset))
 	}); err != nil {
 		return err
@@ -311,7 +291,7 @@ func (handler *handler) bufferStores(file *openFile, handle *client.Handle, offs
 	return nil
 }
 
-// checkSkippedBytes fails with errUnorderedStore if a write-back of data at offset differs from the file outside parts.
+// checkSkippedBytes fails with content.ErrUnorderedStore if a write-back of data at offset differs from the file outside parts.
 func (handler *handler) checkSkippedBytes(handle *client.Handle, offset uint64, data []byte, parts []content.Range) error {
 	expected := make([]byte, len(data))
 	size, err := handle.ReadAt(handler.ctx, expected, int64(offset))
@@ -322,7 +302,7 @@ func (handler *handler) checkSkippedBytes(handle *client.Handle, offset uint64, 
 		copy(expected[part.Start-offset:part.End-offset], data[part.Start-offset:])
 	}
 	if !slices.Equal(expected[:size], data[:size]) {
-		return errUnorderedStore
+		return content.ErrUnorderedStore
 	}
 	return nil
 }
@@ -332,37 +312,20 @@ func (cache *pageCache) orderOpen(inode client.Inode, flags int, open func() err
 	if flags&syscall.O_TRUNC == 0 {
 		return open()
 	}
-	cache.mu.Lock()
-	node := cache.nodes.useNode(inode, time.Now())
-	mapping := &node.pages.mapping
-	cache.mu.Unlock()
-	mapping.writes.Lock()
-	defer mapping.writes.Unlock()
+	node := cache.useNode(inode)
+	node.mapping.writes.Lock()
+	defer node.mapping.writes.Unlock()
 	if err := open(); err != nil {
 		return err
 	}
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if mapping.lease != nil {
-		mapping.lease.validity.markSuperseded(content.WholeFile)
-	}
+	node.content.SupersedePages()
 	return nil
 }
 
-func (cache *pageCache) noteDirectWrite(node *node, changed content.Range) (outdated content.Range) {
+// selectWriteBack is [content.Inode.SelectWriteBack], and also returns the current lease.
+func (cache *pageCache) selectWriteBack(node *node, dirty content.Range) (*mappingLease, content.WriteBack, error) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	return node.pages.noteDirectWrite(changed)
-}
-
-func (cache *pageCache) noteCachedWrite(node *node, copied, changed content.Range) (outdated content.Range) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	return node.pages.noteCachedWrite(copied, changed)
-}
-
-func (cache *pageCache) selectWriteBack(node *node, dirty content.Range) (_ *mappingLease, parts []content.Range, checkedSize uint64, _ error) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	return node.pages.selectWriteBack(dirty)
+	selected, err := node.content.SelectWriteBack(dirty)
+	return node.mapping.lease, selected, err
 }

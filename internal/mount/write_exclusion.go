@@ -34,7 +34,7 @@ func (hold *inodeLockHold) markAcquiredLocked() {
 
 // holdInodeLock returns when the inode of lease is locked. That ends with release.
 func (cache *mappingCache) holdInodeLock(ctx context.Context, lease *mappingLease) (release func(), _ error) {
-	mapping := &lease.node.pages.mapping
+	mapping := &lease.node.mapping
 	cache.mu.Lock()
 	hold := mapping.lockHold
 	// Overlapping reads must not starve the writers, which get the lock between two holds.
@@ -72,7 +72,7 @@ func (cache *mappingCache) holdInodeLock(ctx context.Context, lease *mappingLeas
 // keepInodeLock precedes the reply to the supervisor's REMOVEXATTR, whose caller has the lock of inode.
 func (cache *mappingCache) keepInodeLock(inode client.Inode) {
 	cache.mu.Lock()
-	hold := cache.nodes.useNode(inode, time.Now()).pages.mapping.lockHold
+	hold := cache.nodes.useNode(inode, time.Now()).mapping.lockHold
 	if hold == nil || hold.isAcquired {
 		cache.mu.Unlock()
 		return

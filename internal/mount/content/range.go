@@ -1,4 +1,3 @@
-// Package content decides what the kernel may cache of one regular file: its pages and its size.
 package content
 
 import (

@@ -1,9 +1,8 @@
-package mount
+package content
 
 import (
 	"slices"
 
-	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/posix/lockrange"
 )
 
@@ -28,35 +27,35 @@ type pageValidity struct {
 	states lockrange.Set
 }
 
-func encodeState(bytes content.Range, state lockrange.Mode) lockrange.Range {
+func encodeState(bytes Range, state lockrange.Mode) lockrange.Range {
 	return lockrange.Range{Start: bytes.Start, End: bytes.End - 1, Mode: state}
 }
 
 // markCurrent precedes the read that fills pages, or follows a write through the page cache.
-func (validity *pageValidity) markCurrent(bytes content.Range) {
+func (validity *pageValidity) markCurrent(bytes Range) {
 	validity.states.Assign(encodeState(bytes, byteCurrent))
 }
 
 // markSuperseded follows a change that cached pages may lack.
-func (validity *pageValidity) markSuperseded(bytes content.Range) {
+func (validity *pageValidity) markSuperseded(bytes Range) {
 	validity.states.Lower(encodeState(bytes, byteSuperseded))
 }
 
 // isLeased reports whether all of bytes have entered the page cache under the lease.
-func (validity *pageValidity) isLeased(bytes content.Range) bool {
+func (validity *pageValidity) isLeased(bytes Range) bool {
 	return validity.states.Covers(encodeState(bytes, byteSuperseded))
 }
 
 // selectWriteBack returns the parts of dirty that must be written. It reports false if dirty predates the lease.
-func (validity *pageValidity) selectWriteBack(dirty content.Range) (parts []content.Range, isLeased bool) {
+func (validity *pageValidity) selectWriteBack(dirty Range) (parts []Range, isLeased bool) {
 	if !validity.isLeased(dirty) {
 		return nil, false
 	}
 	next := dirty.Start
 	for _, skipped := range (lockrange.Set{encodeState(dirty, byteCurrent)}).ListExcess(validity.states) {
-		parts, next = append(parts, content.Range{Start: next, End: skipped.Start}), skipped.End+1
+		parts, next = append(parts, Range{next, skipped.Start}), skipped.End+1
 	}
-	return slices.DeleteFunc(append(parts, content.Range{Start: next, End: dirty.End}), content.Range.IsEmpty), true
+	return slices.DeleteFunc(append(parts, Range{next, dirty.End}), Range.IsEmpty), true
 }
 
 // compact reports false if the ranges exceed their limit even without the unleased ones. Those
@@ -65,7 +64,7 @@ func (validity *pageValidity) compact() bool {
 	if len(validity.states) <= maxValidityRangeCount {
 		return true
 	}
-	compacted := lockrange.Set{encodeState(content.WholeFile, byteCurrent)}
+	compacted := lockrange.Set{encodeState(WholeFile, byteCurrent)}
 	for _, part := range validity.states {
 		compacted.Assign(part)
 	}
