@@ -54,6 +54,9 @@ linters:
           files: ["${config-path}/internal/mount/{content,mountapi,supervisor,threadinfo}/**", "!$test"]
           deny:
             - { pkg: github.com/kivane/kivo/internal/mount, desc: this package imports no other of the mount }
+        mount-content:
+          files: ["${config-path}/internal/mount/content/**", "!$test"]
+          allow: [bytes$, fmt$, math$, os$, slices$, sync, syscall$, time$, github.com/kivane/kivo/internal/posix/lockrange, github.com/kivane/kivo/internal/volume]
         # Only kivo mount runs the daemon. Other programs use the packages at the bottom.
         mount-users:
           files: ["$all", "!${config-path}/internal/mount/**", "!${config-path}/internal/cli/mount.go"]
