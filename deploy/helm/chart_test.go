@@ -48,6 +48,19 @@ func TestOnlyTheControllerGetsTheAdminSecret(t *testing.T) {
 	}
 }
 
+func TestTenantsAddExpansionAndEnforceSizes(t *testing.T) {
+	for values, expectedCount := range map[string]int{`csi: {adminSecret: admin}`: 0, `csi: {adminSecret: admin, tenants: true}`: 1} {
+		output, err := renderChart(t, values)
+		require.NoError(t, err, output)
+		for _, text := range []string{"- --tenants", "name: resizer", "allowVolumeExpansion: true", `enforceSize: "true"`} {
+			assert.Equal(t, expectedCount, strings.Count(output, text), "%s with %s", text, values)
+		}
+	}
+	output, err := renderChart(t, `csi: {tenants: true}`)
+	require.Error(t, err)
+	assert.Contains(t, output, "csi.tenants needs csi.adminSecret")
+}
+
 func TestEachRegionHasADiscoveryService(t *testing.T) {
 	output, err := renderChart(t, `{csi: {enabled: false}}`)
 	require.NoError(t, err, output)

@@ -42,13 +42,14 @@ detached mount, which keeps running when the plugin stops.`,
 	flags.StringVar(&options.StateDirectory, "state-dir", "", "`directory` for the records and the log of mounts (default: mounts, in the socket's directory)")
 	flags.StringVar(&options.MountCgroup, "mount-cgroup", "", "cgroup v2 `directory` for mount processes, so that they outlive the plugin's container")
 	flags.BoolVar(&options.ManagesSnapshots, "snapshots", false, "create and delete snapshots; --config must name an admin certificate")
+	flags.BoolVar(&options.ManagesTenants, "tenants", false, "make each new volume a tenant, and expand volumes; --config must name an admin certificate")
 	return command
 }
 
-func requireAdminCertificate(settings *config.Client) error {
+func requireAdminCertificate(settings *config.Client, flag string) error {
 	endpoint, err := transport.LoadEndpoint(settings)
 	if err == nil && endpoint.Credentials.Identity().Role != pki.RoleAdmin {
-		err = fmt.Errorf("--snapshots needs an admin certificate, and the configuration has that of %s", endpoint.Credentials.Identity())
+		err = fmt.Errorf("%s needs an admin certificate, and the configuration has that of %s", flag, endpoint.Credentials.Identity())
 	}
 	return err
 }
@@ -68,9 +69,12 @@ func completeCSIOptions(options *csi.Options, global *globalOptions, endpoint st
 		return err
 	}
 	if options.ManagesSnapshots {
-		if err := requireAdminCertificate(settings); err != nil {
-			return err
-		}
+		err = requireAdminCertificate(settings, "--snapshots")
+	} else if options.ManagesTenants {
+		err = requireAdminCertificate(settings, "--tenants")
+	}
+	if err != nil {
+		return err
 	}
 	options.Region = cmp.Or(options.Region, settings.Region)
 	if _, err := settings.Cluster.FindRegion(options.Region); err != nil {

@@ -39,6 +39,9 @@ func (service *controllerService) ControllerGetCapabilities(context.Context, *cs
 	if service.options.ManagesSnapshots {
 		types = append(types, csi.ControllerServiceCapability_RPC_CREATE_DELETE_SNAPSHOT)
 	}
+	if service.options.ManagesTenants {
+		types = append(types, csi.ControllerServiceCapability_RPC_EXPAND_VOLUME)
+	}
 	response := &csi.ControllerGetCapabilitiesResponse{}
 	for _, capabilityType := range types {
 		capability := &csi.ControllerServiceCapability_Rpc{Rpc: &csi.ControllerServiceCapability_RPC{Type: capabilityType}}
@@ -90,7 +93,7 @@ func useSession(ctx context.Context, options Options, use func(*client.Client) e
 	switch client.GetErrno(err) {
 	case syscall.ENOENT, syscall.ENOTDIR:
 		return status.Error(codes.NotFound, err.Error())
-	case syscall.ENOSPC:
+	case syscall.ENOSPC, syscall.EDQUOT:
 		return status.Error(codes.ResourceExhausted, err.Error())
 	default:
 		return status.Error(codes.Internal, err.Error())
@@ -112,15 +115,18 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	required, limit := request.GetCapacityRange().GetRequiredBytes(), request.GetCapacityRange().GetLimitBytes()
-	if required < 0 || limit < 0 || limit > 0 && required > limit {
-		return nil, status.Errorf(codes.InvalidArgument, "capacity_range has required_bytes %d and limit_bytes %d", required, limit)
+	if err := checkCapacityRange(request.GetCapacityRange()); err != nil {
+		return nil, err
+	}
+	if parameters.enforcesSize && (!service.options.ManagesTenants || required+limit == 0) {
+		return nil, status.Error(codes.InvalidArgument, "parameter enforceSize needs a capacity_range, and kivo csi --tenants")
 	}
 	created := &csi.Volume{VolumeId: parameters.getVolumeID(request.GetName()), ContentSource: request.GetVolumeContentSource()}
 	err = service.changeVolume(ctx, created.VolumeId, func(connection *client.Client) (err error) {
 		created.CapacityBytes, err = getCapacity(ctx, connection, created.VolumeId)
 		if errors.Is(err, syscall.ENOENT) {
 			created.CapacityBytes = cmp.Or(required, limit)
-			return createDirectory(ctx, connection, created, parameters.initial)
+			return service.createVolume(ctx, connection, created, parameters)
 		}
 		if errors.Is(err, syscall.ENODATA) {
 			return status.Errorf(codes.AlreadyExists, "%s exists and was not provisioned by this driver", created.VolumeId)
@@ -134,13 +140,29 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 		recorded, err := getAttribute(ctx, connection, created.VolumeId, parametersAttribute)
 		if err == nil && recorded != formatParameters(created, parameters.initial) {
 			return status.Errorf(codes.AlreadyExists, "%s exists with the parameters %s", created.VolumeId, recorded)
+		} else if err != nil {
+			return err
 		}
-		return err
+		return service.ensureTenant(ctx, connection, created, parameters.enforcesSize)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &csi.CreateVolumeResponse{Volume: created}, nil
+}
+
+// createVolume leaves no directory if the cluster refuses its tenant, because no DeleteVolume follows that.
+func (service *controllerService) createVolume(
+	ctx context.Context, connection *client.Client, created *csi.Volume, parameters volumeParameters,
+) error {
+	if err := createDirectory(ctx, connection, created, parameters.initial); err != nil {
+		return err
+	}
+	err := service.ensureTenant(ctx, connection, created, parameters.enforcesSize)
+	if status.Code(err) == codes.FailedPrecondition {
+		return cmp.Or(connection.RemoveAll(ctx, created.VolumeId), err)
+	}
+	return err
 }
 
 // getCapacity fails with ENODATA if the driver did not provision volumeID.
@@ -200,7 +222,7 @@ func createDirectory(ctx context.Context, connection *client.Client, created *cs
 	if err := connection.Inodes().SetXattr(ctx, directory.Inode, parametersAttribute, []byte(formatParameters(created, initial)), 0); err != nil {
 		return err
 	}
-	if err := connection.Inodes().SetXattr(ctx, directory.Inode, capacityAttribute, strconv.AppendInt(nil, created.CapacityBytes, 10), 0); err != nil {
+	if err := setCapacity(ctx, connection, stagingPath, created.CapacityBytes); err != nil {
 		return err
 	}
 	return connection.RenameWithFlags(ctx, stagingPath, created.VolumeId, client.RenameNoReplace)
@@ -215,6 +237,9 @@ func (service *controllerService) DeleteVolume(ctx context.Context, request *csi
 			if _, err := getCapacity(ctx, connection, id); errors.Is(err, syscall.ENODATA) {
 				return status.Errorf(codes.FailedPrecondition, "%s was not provisioned by this driver, so it is not deleted", id)
 			} else if err != nil {
+				return err
+			}
+			if err := service.deleteTenant(ctx, connection, id); err != nil {
 				return err
 			}
 			// ENOENT from the middle of the tree does not mean that the volume is gone.

@@ -44,7 +44,9 @@ type Options struct {
 	MountCgroup string
 	// ManagesSnapshots offers CreateSnapshot and DeleteSnapshot, which need an admin certificate.
 	ManagesSnapshots bool
-	Logger           *slog.Logger
+	// ManagesTenants makes each new volume a tenant, and offers ControllerExpandVolume. That needs an admin certificate too.
+	ManagesTenants bool
+	Logger         *slog.Logger
 }
 
 // GetSocketPath returns the path in an endpoint of the form unix://PATH.
@@ -83,7 +85,7 @@ func Serve(ctx context.Context, options Options) error {
 			}
 			return response, err
 		}))
-	csi.RegisterIdentityServer(server, identityService{})
+	csi.RegisterIdentityServer(server, identityService{canExpand: options.ManagesTenants})
 	csi.RegisterControllerServer(server, &controllerService{options: options})
 	csi.RegisterNodeServer(server, &nodeService{options: options, standbys: standbys})
 	defer context.AfterFunc(ctx, server.GracefulStop)()
@@ -112,17 +114,21 @@ func listenUnix(socketPath string) (net.Listener, error) {
 
 type identityService struct {
 	csi.UnimplementedIdentityServer
+	canExpand bool
 }
 
 func (identityService) GetPluginInfo(context.Context, *csi.GetPluginInfoRequest) (*csi.GetPluginInfoResponse, error) {
 	return &csi.GetPluginInfoResponse{Name: DriverName, VendorVersion: version.Get()}, nil
 }
 
-func (identityService) GetPluginCapabilities(context.Context, *csi.GetPluginCapabilitiesRequest) (*csi.GetPluginCapabilitiesResponse, error) {
+func (service identityService) GetPluginCapabilities(context.Context, *csi.GetPluginCapabilitiesRequest) (*csi.GetPluginCapabilitiesResponse, error) {
 	controller := &csi.PluginCapability_Service{Type: csi.PluginCapability_Service_CONTROLLER_SERVICE}
-	return &csi.GetPluginCapabilitiesResponse{
-		Capabilities: []*csi.PluginCapability{{Type: &csi.PluginCapability_Service_{Service: controller}}},
-	}, nil
+	capabilities := []*csi.PluginCapability{{Type: &csi.PluginCapability_Service_{Service: controller}}}
+	if service.canExpand {
+		expansion := &csi.PluginCapability_VolumeExpansion{Type: csi.PluginCapability_VolumeExpansion_ONLINE}
+		capabilities = append(capabilities, &csi.PluginCapability{Type: &csi.PluginCapability_VolumeExpansion_{VolumeExpansion: expansion}})
+	}
+	return &csi.GetPluginCapabilitiesResponse{Capabilities: capabilities}, nil
 }
 
 // Probe does not contact the cluster, because restarting the plugin would not repair it.

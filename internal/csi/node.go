@@ -136,6 +136,8 @@ func (service *nodeService) NodeGetVolumeStats(ctx context.Context, request *csi
 		Total:     int64(usage.Blocks) * blockSize,
 		Available: int64(usage.Bavail) * blockSize,
 		Used:      int64(usage.Blocks-usage.Bfree) * blockSize,
+	}, {
+		Unit: csi.VolumeUsage_INODES, Total: int64(usage.Files), Available: int64(usage.Ffree), Used: int64(usage.Files - usage.Ffree),
 	}}}, nil
 }
 

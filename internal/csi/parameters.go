@@ -29,6 +29,8 @@ var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 type volumeParameters struct {
 	parent  string
 	initial client.NewInode
+	// enforcesSize makes the capacity a quota.
+	enforcesSize bool
 }
 
 func parseParameters(parameters map[string]string) (volumeParameters, error) {
@@ -47,8 +49,10 @@ func parseParameters(parameters map[string]string) (volumeParameters, error) {
 			parsed.initial.UID, err = parseNumber(value, 10, 32)
 		case key == "gid":
 			parsed.initial.GID, err = parseNumber(value, 10, 32)
+		case key == "enforceSize":
+			parsed.enforcesSize, err = strconv.ParseBool(value)
 		case !strings.HasPrefix(key, kubernetesPrefix):
-			return parsed, fmt.Errorf("unknown parameter %q: expected parent, mode, uid or gid", key)
+			return parsed, fmt.Errorf("unknown parameter %q: expected parent, mode, uid, gid or enforceSize", key)
 		}
 		if err != nil {
 			return parsed, fmt.Errorf("parameter %s is %q: %w", key, value, err)

@@ -14,7 +14,7 @@ import (
 func TestParseParameters(t *testing.T) {
 	parsed, err := parseParameters(map[string]string{"parent": "/a/b/", "mode": "2775", "uid": "33", "gid": "34", kubernetesPrefix + "pv/name": "x"})
 	require.NoError(t, err)
-	assert.Equal(t, volumeParameters{"/a/b", client.NewInode{Mode: 0o2775, UID: 33, GID: 34}}, parsed)
+	assert.Equal(t, volumeParameters{parent: "/a/b", initial: client.NewInode{Mode: 0o2775, UID: 33, GID: 34}}, parsed)
 	assert.Equal(t, "/a/b/pvc-1", parsed.getVolumeID("pvc-1"))
 
 	for key, value := range map[string]string{"parent": "relative", "mode": "17777", "uid": "-1", "gid": "x", "quota": "1"} {

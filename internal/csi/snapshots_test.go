@@ -23,14 +23,8 @@ func newSnapshotController(cluster *devtest.Cluster, endpoint, configPath string
 		"--config", configPath)
 }
 
-func TestClaimIsRestoredFromItsSnapshot(t *testing.T) {
-	cluster := devtest.Start(t, "--shards", "2")
-	ctx, endpoint, mount := t.Context(), "unix://"+filepath.Join(t.TempDir(), "csi.sock"), cluster.Mounts[0].Path
-	output, err := newSnapshotController(cluster, endpoint, cluster.ClientConfigs["west"]).CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(output), "--snapshots needs an admin certificate")
-
-	process := newSnapshotController(cluster, endpoint, cluster.AdminConfig)
+// startController runs process, which listens on endpoint, until the test ends.
+func startController(t *testing.T, endpoint string, process *exec.Cmd) csi.ControllerClient {
 	require.NoError(t, process.Start())
 	connection, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
@@ -38,7 +32,17 @@ func TestClaimIsRestoredFromItsSnapshot(t *testing.T) {
 	t.Cleanup(func() {
 		require.NoError(t, errors.Join(connection.Close(), process.Process.Signal(syscall.SIGTERM), process.Wait()))
 	})
-	controller := csi.NewControllerClient(connection)
+	return csi.NewControllerClient(connection)
+}
+
+func TestClaimIsRestoredFromItsSnapshot(t *testing.T) {
+	cluster := devtest.Start(t, "--shards", "2")
+	ctx, endpoint, mount := t.Context(), "unix://"+filepath.Join(t.TempDir(), "csi.sock"), cluster.Mounts[0].Path
+	output, err := newSnapshotController(cluster, endpoint, cluster.ClientConfigs["west"]).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "--snapshots needs an admin certificate")
+
+	controller := startController(t, endpoint, newSnapshotController(cluster, endpoint, cluster.AdminConfig))
 	createVolume := func(name, snapshotID string) (*csi.Volume, error) {
 		request := &csi.CreateVolumeRequest{Name: name, VolumeCapabilities: []*csi.VolumeCapability{sharedWriteAccess}}
 		if snapshotID != "" {

@@ -46,6 +46,8 @@ csi:
   clientSecret: kivo-client
   # A Secret with admin.yaml, cluster.yaml, ca.crt, tls.crt and tls.key of `kivo init`. If set, the controller serves VolumeSnapshots.
   adminSecret: ""
+  # Makes each new claim a tenant, with its own statistics and expansion. It needs adminSecret, and no mount of version 3.
+  tenants: false
   kubeletDirectory: /var/lib/kubelet
   # A host directory for the credentials, the records and the log of mounts.
   stateDirectory: /var/lib/kivo-csi
@@ -55,6 +57,7 @@ csi:
   controllerRegion: ""
   provisionerImage: registry.k8s.io/sig-storage/csi-provisioner:v5.2.0
   snapshotterImage: registry.k8s.io/sig-storage/csi-snapshotter:v8.2.0
+  resizerImage: registry.k8s.io/sig-storage/csi-resizer:v1.13.2
   registrarImage: registry.k8s.io/sig-storage/csi-node-driver-registrar:v2.13.0
   resources:
     requests: {cpu: 10m, memory: 32Mi}
@@ -65,6 +68,7 @@ csi:
     name: kivo
     reclaimPolicy: Delete
     # parent, mode, uid and gid of provisioned directories, in quotes: {mode: "2770", gid: "33"}.
+    # With tenants, a new class also has enforceSize: "true".
     parameters: {}
     # ro, idmap, allow-hidden-callers, cache-size=SIZE and log-level=LEVEL.
     mountOptions: []

@@ -23,6 +23,9 @@ rules:
   - {apiGroups: [snapshot.storage.k8s.io], resources: [volumesnapshotcontents], verbs: [get, list, watch, update, patch]}
   - {apiGroups: [snapshot.storage.k8s.io], resources: [volumesnapshotcontents/status], verbs: [update, patch]}
   {{- end }}
+  {{- if .Values.csi.tenants }}
+  - {apiGroups: [""], resources: [persistentvolumeclaims/status], verbs: [patch]}
+  {{- end }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
@@ -70,6 +73,9 @@ spec:
             {{- else }}
             - --config=/etc/kivo/client.yaml
             {{- end }}
+            {{- if .Values.csi.tenants }}
+            - --tenants
+            {{- end }}
             - --endpoint=unix:///csi/csi.sock
             - --node-id=controller
             - --region={{ .Values.csi.controllerRegion | default (first .Values.regions).name }}
@@ -89,6 +95,15 @@ spec:
         - name: snapshotter
           image: {{ .Values.csi.snapshotterImage }}
           args: [--csi-address=/csi/csi.sock, --leader-election]
+          securityContext: {{- include "kivo.restrictedContainer" . | nindent 12 }}
+          volumeMounts:
+            - {name: socket, mountPath: /csi}
+        {{- end }}
+        {{- if .Values.csi.tenants }}
+        - name: resizer
+          image: {{ .Values.csi.resizerImage }}
+          # Expansion is online, so the resizer need not watch pods.
+          args: [--csi-address=/csi/csi.sock, --leader-election, --timeout=1m, --handle-volume-inuse-error=false]
           securityContext: {{- include "kivo.restrictedContainer" . | nindent 12 }}
           volumeMounts:
             - {name: socket, mountPath: /csi}

@@ -24,7 +24,16 @@ metadata:
 provisioner: {{ include "kivo.driverName" $ }}
 reclaimPolicy: {{ .reclaimPolicy }}
 mountOptions: {{- toYaml .mountOptions | nindent 2 }}
-{{- with .parameters }}
+{{- $parameters := .parameters | default dict }}
+{{- if $.Values.csi.tenants }}
+allowVolumeExpansion: true
+{{- /* The parameters of an existing class are immutable. */}}
+{{- $existing := lookup "storage.k8s.io/v1" "StorageClass" "" .name }}
+{{- if or (not $existing) (dig "parameters" "enforceSize" "" $existing) }}
+{{- $parameters = merge dict $parameters (dict "enforceSize" "true") }}
+{{- end }}
+{{- end }}
+{{- with $parameters }}
 parameters:
   {{- range $key, $value := . }}
   {{ $key }}: {{ $value | quote }}
