@@ -17,7 +17,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 MEBIBYTE = 1 << 20
-LARGE_FILE_COUNT = 8
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -27,7 +26,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--changes", type=int, default=1000)
     parser.add_argument("--small-files", type=int, default=300_000, help="files that are backed up and restored")
     parser.add_argument("--small-file-size", type=int, default=2048)
-    parser.add_argument("--large-mib", type=int, default=4096, help=f"MiB in {LARGE_FILE_COUNT} files that are backed up and restored")
+    parser.add_argument("--large-mib", type=int, default=4096, help="MiB in all large files, which are backed up and restored")
+    parser.add_argument("--large-files", type=int, default=8)
     return parser.parse_args()
 
 
@@ -87,6 +87,7 @@ class Benchmark:
         repository = f"--repository={source}/repository"
         self.time_command(f"backup of {label}", amount, unit, source, "create", repository)
         self.time_command(f"restore of {label}", amount, unit, target, "restore", repository, "latest", f"/{tree}")
+        self.time_command("the same again, which compares", amount, unit, target, "restore", repository, "latest", f"/{tree}")
         differences = self.run_kivo("sync", "--compare-content", "--dry-run", "--quiet", source / "mnt/east-0" / tree, target / "mnt/east-0" / tree)
         if differences:
             raise RuntimeError(f"the restored tree differs: {differences[:1000]!r}")
@@ -96,9 +97,9 @@ class Benchmark:
             count, size, large_mb = arguments.small_files, arguments.small_file_size, arguments.large_mib * MEBIBYTE / 1e6
             self.time_load("populate", count, "files", source, "--files", count, "--file-size", size, "/small")
             self.measure_round_trip(f"{count:,} files of {size} bytes", count, "files", source, target, "small")
-            with tempfile.TemporaryDirectory(dir=self.directory) as name, concurrent.futures.ThreadPoolExecutor(LARGE_FILE_COUNT) as executor:
-                paths = [Path(name, str(index)) for index in range(LARGE_FILE_COUNT)]
-                list(executor.map(write_random_file, paths, [arguments.large_mib // LARGE_FILE_COUNT] * LARGE_FILE_COUNT))
+            with tempfile.TemporaryDirectory(dir=self.directory) as name, concurrent.futures.ThreadPoolExecutor(8) as executor:
+                paths = [Path(name, str(index)) for index in range(arguments.large_files)]
+                list(executor.map(write_random_file, paths, [arguments.large_mib // arguments.large_files] * arguments.large_files))
                 self.time_load("import", large_mb, "MB", source, "--skip-verification", name, "/large")
             self.measure_round_trip(f"{arguments.large_mib:,} MiB", large_mb, "MB", source, target, "large")
 

@@ -21,7 +21,9 @@ const (
 	repositoryVariable = "KIVO_BACKUP_REPOSITORY"
 	keyVariable        = "KIVO_BACKUP_KEY"
 	// backupMemoryLimit makes the garbage collector keep a command below 1 GiB, in bytes. GOMEMLIMIT overrides it.
-	backupMemoryLimit = 800 << 20
+	backupMemoryLimit = 704 << 20
+	// A restore reads each byte at most once, and its rate is bounded by the write buffer per commit time. Both are in bytes.
+	restoreCacheSize, restoreWriteBufferSize = 32 << 20, 224 << 20
 )
 
 func init() { register(groupOperate, newBackupCommand) }

@@ -100,6 +100,7 @@ The exit status is 1 if any path failed.`,
 		})
 	}
 	shared := newTransferCommand(global, command, restore)
+	shared.clients.cacheSize, shared.clients.writeBufferSize = restoreCacheSize, restoreWriteBufferSize
 	command.Args = cobra.MatchAll(cobra.ExactArgs(2), func(command *cobra.Command, arguments []string) error {
 		if command.Flags().Changed("to-local") && (localPath == "" || command.Flags().Changed("to")) {
 			return errors.New("--to-local needs a path, and excludes --to")

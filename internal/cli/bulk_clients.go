@@ -23,9 +23,10 @@ const (
 // bulkClients opens the sessions of a command on demand. It is not safe for concurrent use.
 type bulkClients struct {
 	global *globalOptions
-	// name and region are those of [client.Options].
-	name, region string
-	results      map[clientKey]connectResult
+	// These four are those of [client.Options].
+	name, region               string
+	cacheSize, writeBufferSize int64
+	results                    map[clientKey]connectResult
 }
 
 type clientKey struct{ configPath, region string }
@@ -63,7 +64,9 @@ func (clients *bulkClients) connectOnce(ctx context.Context, key clientKey) (*cl
 	ctx, cancel := context.WithTimeout(ctx, bulkSessionTimeout)
 	defer cancel()
 	var result connectResult
-	result.client, result.err = connectInRegion(ctx, key.configPath, key.region, clients.name)
+	result.client, result.err = connectInRegion(ctx, client.Options{
+		ConfigPath: key.configPath, Region: key.region, Name: clients.name, CacheSize: clients.cacheSize, WriteBufferSize: clients.writeBufferSize,
+	})
 	if clients.results == nil {
 		clients.results = map[clientKey]connectResult{}
 	}
@@ -71,15 +74,15 @@ func (clients *bulkClients) connectOnce(ctx context.Context, key clientKey) (*cl
 	return result.client, result.err
 }
 
-// connectInRegion uses the region of the configuration if region is empty.
-func connectInRegion(ctx context.Context, configPath, region, name string) (*client.Client, error) {
-	clientConfig, err := config.LoadClient(configPath)
+// connectInRegion uses the region of the configuration if options has none.
+func connectInRegion(ctx context.Context, options client.Options) (*client.Client, error) {
+	clientConfig, err := config.LoadClient(options.ConfigPath)
 	if err != nil {
 		return nil, err
 	}
 	// An administrator has no region. A client moves on by itself if the first one is down.
-	region = cmp.Or(region, clientConfig.Region, clientConfig.Cluster.Regions[0])
-	return client.Connect(ctx, client.Options{ConfigPath: configPath, Region: region, Name: name})
+	options.Region = cmp.Or(options.Region, clientConfig.Region, clientConfig.Cluster.Regions[0])
+	return client.Connect(ctx, options)
 }
 
 // closeAll ends the sessions, even if ctx has ended.

@@ -195,7 +195,7 @@ func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, i
 	case !isOutsideMounts(mountErr):
 		return "", 0, mountErr
 	}
-	connection, err := connectInRegion(ctx, configPath, "", "kivo owner")
+	connection, err := connectInRegion(ctx, client.Options{ConfigPath: configPath, Name: "kivo owner"})
 	if err != nil {
 		return "", 0, err
 	}

@@ -37,7 +37,7 @@ func (node *Node) hasStores() (bool, error) {
 
 // isDirectoryCopied is false for a directory that has never stored copyCheckFileName.
 func (node *Node) isDirectoryCopied() (bool, error) {
-	stored, inode, err := node.readDataFile(copyCheckFileName)
+	stored, inode, err := node.readCopyCheck()
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -50,7 +50,7 @@ func (node *Node) renewCopyCheck(ctx context.Context) error {
 		if !node.raftHost.GetStatus().IsDiskValidated {
 			continue
 		}
-		err := node.writeDataFile(copyCheckFileName, formatInode)
+		err := node.writeCopyCheck(formatInode)
 		if err == nil {
 			break
 		}
@@ -70,9 +70,9 @@ func formatInode(file vfs.File) string {
 	return fmt.Sprintf("inode %d, created at %d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
 }
 
-// readDataFile returns the line in a file of the data directory, and the file's formatInode.
-func (node *Node) readDataFile(name string) (line, inode string, err error) {
-	file, err := node.FS.Open(node.DataPath(name))
+// readCopyCheck returns the line in copyCheckFileName, and the file's formatInode.
+func (node *Node) readCopyCheck() (line, inode string, err error) {
+	file, err := node.FS.Open(node.DataPath(copyCheckFileName))
 	if err != nil {
 		return "", "", err
 	}
@@ -81,9 +81,9 @@ func (node *Node) readDataFile(name string) (line, inode string, err error) {
 	return strings.TrimSpace(string(content)), formatInode(file), err
 }
 
-// writeDataFile atomically and durably replaces a file of the data directory.
-func (node *Node) writeDataFile(name string, getLine func(vfs.File) string) error {
-	path := node.DataPath(name)
+// writeCopyCheck atomically and durably replaces copyCheckFileName.
+func (node *Node) writeCopyCheck(getLine func(vfs.File) string) error {
+	path := node.DataPath(copyCheckFileName)
 	file, err := node.FS.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func MarkCopy(fileSystem vfs.FS, settings *config.Node) error {
 	}
 	failures := []error{node.openDataDirectory()}
 	if failures[0] == nil {
-		if err := node.writeDataFile(copyCheckFileName, func(vfs.File) string { return markedCopyText }); err != nil {
+		if err := node.writeCopyCheck(func(vfs.File) string { return markedCopyText }); err != nil {
 			failures[0] = fmt.Errorf("data directory %s: %w", settings.DataDirectory, err)
 		}
 	}

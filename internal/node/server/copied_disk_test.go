@@ -20,7 +20,7 @@ func newStoppedNode(t *testing.T) *Node {
 	require.NoError(t, node.stopHooks[0]())
 	require.NoError(t, os.Mkdir(node.DataPath(metadataDirectoryName), 0o700))
 	requireCopied(t, node, false)
-	require.NoError(t, node.writeDataFile(copyCheckFileName, formatInode))
+	require.NoError(t, node.writeCopyCheck(formatInode))
 	return node
 }
 
@@ -47,7 +47,7 @@ func TestCopiedDirectoryIsDetected(t *testing.T) {
 
 	backup, err := os.ReadFile(node.DataPath(copyCheckFileName))
 	require.NoError(t, err)
-	require.NoError(t, node.writeDataFile(copyCheckFileName, formatInode))
+	require.NoError(t, node.writeCopyCheck(formatInode))
 	requireCopied(t, node, false)
 	require.NoError(t, os.WriteFile(node.DataPath(copyCheckFileName), backup, 0o600))
 	requireCopied(t, node, true)

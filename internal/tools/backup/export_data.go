@@ -19,8 +19,8 @@ const (
 	maxRowDataSize = 64
 	// maxSharedBlobSize bounds a blob with several pieces, in bytes.
 	maxSharedBlobSize = 1 << 20
-	// maxCopySize bounds exporter.memory. A copy needs up to three times its size.
-	maxCopySize = 96 << 20
+	// maxCopySize bounds exporter.memory. A copy needs up to five times its size.
+	maxCopySize = 64 << 20
 	// extentBatchCount is the number of a large file's extents whose rows are added together.
 	extentBatchCount = 64
 	// maxConcurrentBlobCount bounds the blobs in progress of one file, or of one page of entries.

@@ -26,7 +26,7 @@ const LatestName = "latest"
 
 const (
 	// dataCacheSize bounds the cached file data, in bytes.
-	dataCacheSize = 128 << 20
+	dataCacheSize = 96 << 20
 	// A hold is renewed at holdRenewalInterval, and that of a killed command ends after holdDuration.
 	holdDuration, holdRenewalInterval = 24 * time.Hour, time.Hour
 )

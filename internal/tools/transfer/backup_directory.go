@@ -7,16 +7,21 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/tools/backup"
 )
+
+// maxBackupBlockSize bounds transfer.blockMemory for a backup, which reads ahead by itself.
+const maxBackupBlockSize = 8 * blockSize
 
 // RestoreBackup is Restore from a backup, whose paths have no symbolic links. The volume may be that of any cluster.
 // A restore of the root to itself then also creates the backup's tenants.
 func RestoreBackup(ctx context.Context, reader *backup.Reader, source, destination string, options Options, progress *Progress) error {
 	options.IsRecursive, options.IsExactDestination, options.User = true, true, nil
 	return runCommand(ctx, commandRestore, options, progress, func(ctx context.Context, t *transfer) error {
-		t.keepsCSIMarkers = destination == ""
+		t.keepsCSIMarkers, t.blockMemory = destination == "", semaphore.NewWeighted(maxBackupBlockSize)
 		resolve := func(sourcePath string) (operand, string, error) { return resolveBackupPath(ctx, reader, sourcePath) }
 		err := t.restorePath(ctx, resolve, source, destination)
 		if err != nil || destination != "" || t.IsDryRun || path.Clean("/"+strings.TrimPrefix(source, VolumePrefix)) != "/" {
@@ -34,6 +39,7 @@ func RestoreBackup(ctx context.Context, reader *backup.Reader, source, destinati
 func ExtractBackup(ctx context.Context, reader *backup.Reader, source, localPath string, options Options, progress *Progress) error {
 	options.IsRecursive, options.IsExactDestination = true, true
 	return runCommand(ctx, commandRestore, options, progress, func(ctx context.Context, t *transfer) error {
+		t.blockMemory = semaphore.NewWeighted(maxBackupBlockSize)
 		restored, _, err := resolveBackupPath(ctx, reader, strings.TrimPrefix(source, VolumePrefix))
 		if err != nil {
 			return err

@@ -145,10 +145,10 @@ func (t *transfer) createCopy(ctx context.Context, current item, name string, ac
 // copyContent keeps holes.
 func (t *transfer) copyContent(ctx context.Context, reader fileReader, writer rangeWriter, size int64) error {
 	bufferSize := min(blockSize, size)
-	if err := t.memory.Acquire(ctx, bufferSize); err != nil {
+	if err := t.blockMemory.Acquire(ctx, bufferSize); err != nil {
 		return err
 	}
-	defer t.memory.Release(bufferSize)
+	defer t.blockMemory.Release(bufferSize)
 	buffer := make([]byte, bufferSize)
 	for offset, dataEnd := int64(0), int64(0); offset < size; {
 		err := ctx.Err()

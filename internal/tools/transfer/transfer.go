@@ -118,8 +118,10 @@ type transfer struct {
 	workers chan struct{}
 	// memory and verifyMemory count bytes. They are apart, so that no small read queues behind a batch.
 	memory, verifyMemory *semaphore.Weighted
-	load                 volumeLoad
-	hardLinks            hardLinkTable
+	// blockMemory counts the buffers of large files. It is memory, unless the source has buffers of its own.
+	blockMemory *semaphore.Weighted
+	load        volumeLoad
+	hardLinks   hardLinkTable
 	// opened holds the directories that the operands name, by path. Only the goroutine of the entry point uses it.
 	opened map[string]directory
 	// canonicalPaths maps the path of a source operand to one without symbolic links. It is read-only once the copy has started.
@@ -155,6 +157,7 @@ func runCommand(ctx context.Context, command command, options Options, progress 
 		workers: make(chan struct{}, options.Parallelism-1), memory: semaphore.NewWeighted(maxBufferedSize),
 		verifyMemory: semaphore.NewWeighted(maxVerifiedSize), load: volumeLoad{reads: semaphore.NewWeighted(maxReadPageCount * pageSize)},
 	}
+	t.blockMemory = t.memory
 	for shard := range t.load.shards {
 		t.load.shards[shard] = semaphore.NewWeighted(maxShardPageCount * pageSize)
 	}

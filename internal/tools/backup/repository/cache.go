@@ -14,9 +14,9 @@ import (
 
 const (
 	// maxLoadingSize bounds the blobs that one Cache reads at a time, in bytes. A read needs twice its blob's size.
-	maxLoadingSize = 64 << 20
+	maxLoadingSize = 48 << 20
 	// minBlobCost is charged for a smaller blob, in bytes. It also bounds the number of concurrent reads.
-	minBlobCost = 512 << 10
+	minBlobCost = 384 << 10
 	// minEntryCost is the least that a cached blob is charged, in bytes.
 	minEntryCost = 1 << 10
 )

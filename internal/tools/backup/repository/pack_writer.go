@@ -13,7 +13,7 @@ import (
 )
 
 // maxUploadCount bounds the full packs that one PackWriter holds in memory.
-const maxUploadCount = 8
+const maxUploadCount = 6
 
 // PackWriter collects the blobs of one run in packs, and uploads those in the background. It is safe for concurrent use.
 type PackWriter struct {
