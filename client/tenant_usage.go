@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,26 @@ func (inodes *InodeClient) GetTenantUsage(ctx context.Context, inode Inode) (*Te
 		usage.UsedSize, usage.UsedFileCount = usage.UsedSize+row.ByteCount, usage.UsedFileCount+row.InodeCount
 	}
 	return usage, nil
+}
+
+// AdmitAppend is for a caller that acknowledges parts of an append of size bytes before it passes them on. It fails with EDQUOT
+// if they exceed the file's quota. Otherwise no quota refuses the next write of the file.
+func (handle *Handle) AdmitAppend(ctx context.Context, size uint64) error {
+	inodes, inode := handle.inodes, handle.descriptor.ID()
+	if view, isCached := inodes.cache.GetInode(inode); !handle.descriptor.HasAllowance(size) && (!isCached || view.Attributes.GetTenant() != 0) {
+		if err := inodes.writes.SyncInode(ctx, inode); err != nil {
+			return convertError(err)
+		}
+		usage, err := inodes.GetTenantUsage(ctx, Inode(inode))
+		if err != nil {
+			return err
+		}
+		if usage != nil && usage.Quota.Size != 0 && usage.UsedSize+size > usage.Quota.Size {
+			return syscall.EDQUOT
+		}
+	}
+	handle.descriptor.AdmitNextWrite()
+	return nil
 }
 
 // findLabel returns the label that inode was last seen to have, or 0.

@@ -160,6 +160,9 @@ func (handler *handler) joinAndWrite(file *openFile, handle *client.Handle, requ
 	if !isSplit {
 		return handler.writeData(file, handle, request)
 	}
+	if err := handle.AdmitAppend(handler.ctx, max(callSize, uint64(len(request.data)))); err != nil {
+		return err
+	}
 	request.data = append(make([]byte, 0, callSize), request.data...)
 	handler.holdParts(file, handle, request, callSize)
 	return nil

@@ -46,11 +46,11 @@ def mount_with_certificate(cluster: DevCluster, name: str, *flags: str) -> Itera
         cluster.run_command("umount", "--lazy", mount, check=False)
 
 
-def fill_tenant(path: Path) -> int:
-    descriptor, size = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND), 0
+def fill_tenant(path: Path, block: bytes = BLOCK, access: int = os.O_WRONLY) -> int:
+    descriptor, size = os.open(path, access | os.O_CREAT | os.O_APPEND), 0
     try:
         while size < 4 * LIMIT:
-            size += os.write(descriptor, BLOCK)
+            size += os.write(descriptor, block)
     except OSError as error:
         require_equal("the error of write", errno.EDQUOT, error.errno)
     require_equal("the error of close", 0, get_errno(lambda: os.close(descriptor)))
@@ -67,6 +67,12 @@ def check_quota(cluster: DevCluster, blog: Path) -> None:
     require_equal("the listed usage", ("/sites/blog", LIMIT, 4), (row["path"], row["used_bytes"], row["used_files"]))
     cluster.run_kivo("quota", "set", "/sites/blog", "--size", str(2 * LIMIT))
     require_equal("the accepted size after the raise", LIMIT, fill_tenant(blog / "2027/second"))
+    # The kernel sends each of these appends in several requests.
+    for block, access in ((BLOCK * 24 + b"x", os.O_WRONLY), (BLOCK * 7 + b"x", os.O_RDWR)):
+        os.truncate(blog / "2027/second", 0)
+        size = fill_tenant(blog / "2027/second", block, access)
+        require_equal("the stored size of the appends", size, (cluster.europe / "sites/blog/2027/second").stat().st_size)
+        require_equal("the appends' stop at the limit", True, abs(size - LIMIT) <= len(block))
     cluster.run_kivo("quota", "set", "/sites/blog", "--size", "none")
 
 

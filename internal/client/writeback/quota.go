@@ -35,6 +35,10 @@ type fileQuota struct {
 	leaseAllowance *metapb.WriteAllowance
 	// size is the file's size once its commits have finished, unless other clients append.
 	size uint64
+	// isKnown is set by the first change, whose lease tells whether there is a quota.
+	isKnown bool
+	// isAdmitted lets the next write be buffered whatever the allowance; see Descriptor.AdmitNextWrite.
+	isAdmitted bool
 }
 
 // quotaCharge is the growth that a commit holds.
@@ -69,6 +73,8 @@ func (file *File) updateQuotaLocked(allowance *metapb.WriteAllowance, isFromRepl
 // reserveGrowthLocked returns what the commit of requested must hold, or errOverAllowance if requested cannot be buffered.
 func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease) (quotaCharge, error) {
 	quota := &file.quota
+	isAdmitted := quota.isAdmitted && requested.size > 0
+	quota.isKnown, quota.isAdmitted = true, quota.isAdmitted && !isAdmitted
 	if allowance := lease.GetAllowance(); allowance != quota.leaseAllowance {
 		quota.leaseAllowance = allowance
 		file.updateQuotaLocked(allowance, false)
@@ -85,7 +91,7 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 	charge := quotaCharge{quota.account, size - min(size, quota.size)}
 	file.table.quotas.mu.Lock()
 	defer file.table.quotas.mu.Unlock()
-	if charge.size > 0 && !requested.isAtomic && charge.account.pendingSize+charge.size > charge.account.allowance {
+	if charge.size > 0 && !requested.isAtomic && !isAdmitted && charge.account.pendingSize+charge.size > charge.account.allowance {
 		return quotaCharge{}, errOverAllowance
 	}
 	// An atomic change may fail, so only its reply raises the size.
@@ -93,6 +99,27 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 		quota.size = size
 	}
 	return charge, nil
+}
+
+// HasAllowance reports whether the file is known to have no quota, or an allowance for size more bytes.
+func (descriptor *Descriptor) HasAllowance(size uint64) bool {
+	file := descriptor.file
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	account := file.quota.account
+	if account == nil {
+		return file.quota.isKnown
+	}
+	file.table.quotas.mu.Lock()
+	defer file.table.quotas.mu.Unlock()
+	return account.pendingSize+size <= account.allowance
+}
+
+// AdmitNextWrite keeps a quota from refusing the file's next write, whose caller may already take a part of it as written.
+func (descriptor *Descriptor) AdmitNextWrite() {
+	descriptor.file.mu.Lock()
+	defer descriptor.file.mu.Unlock()
+	descriptor.file.quota.isAdmitted = true
 }
 
 // holdCharge makes owner keep charge until it finishes.
