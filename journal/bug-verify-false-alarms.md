@@ -12,7 +12,7 @@
   The volume was serving throughout. Release `d137f2c` has about the same queue: a median of 1.8 s, beside this build's 2.5 s.
   The history now has the times of each such rename, and `availability` times it from the last success of one that was ahead of it. It still reports a stalled holder,
   its waiters, and a rename that later ones pass. Excusing any rename while others succeed would have hidden the last.
-- **A plain create of an existing name** within the lease of a cut-off mount counted as a saved change in `minority`. It now counts as a read if another create of that name began before the cut.
+- **A plain create of an existing name** within the lease of a cut-off mount counted as a saved change in `minority`. It now counts as a read if another create of that name began before the cut, and no removal followed it. The second reader found that last condition missing.
 - **`kivo dev fault pause` waited for two minutes** until every thread was in state T. A thread in state D now counts as stopped; that one was in it is inferred.
 - **A successful `kivo owner move` counted as a failed fault,** once, because the starved recorder took over a second to read its output.
 - **Lost write leases are not excused.** A restarted node took 8 s to catch up, so the next partition left no quorum, and `close` failed with `EIO` on a mount without a fault.

@@ -49,11 +49,19 @@ func checkMinority(finding *Finding, run *history.History) {
 	}
 }
 
-// mayOpenEarlierFile reports whether o is a create without O_EXCL of a name that another create may have added before cutTime.
-// It then changes nothing, and needs only the leases of a read.
+// mayOpenEarlierFile reports whether o is a create without O_EXCL of a name that another create may have added before cutTime,
+// and that no removal has certainly ended since. It then changes nothing, and needs only the leases of a read.
 func mayOpenEarlierFile(run *history.History, o *operation, cutTime history.Time) bool {
-	return o.Kind == history.Create && strings.HasPrefix(o.Method, history.MethodPlainPrefix) && slices.ContainsFunc(run.Operations, func(other *operation) bool {
-		return other.Kind == history.Create && other.Workload == o.Workload && other.Key == o.Key && other.Start < cutTime && other.Result.Errno == ""
+	if o.Kind != history.Create || !strings.HasPrefix(o.Method, history.MethodPlainPrefix) {
+		return false
+	}
+	changes := filterOperations(run.Operations, func(other *operation) bool {
+		return other.Workload == o.Workload && other.Key == o.Key && other.Result.Errno == ""
+	})
+	return slices.ContainsFunc(changes, func(create *operation) bool {
+		return create.Kind == history.Create && create.Start < cutTime && !slices.ContainsFunc(changes, func(removal *operation) bool {
+			return removal.Kind == history.Remove && create.Precedes(removal) && removal.Precedes(o)
+		})
 	})
 }
 
