@@ -14,6 +14,7 @@ type Metrics struct {
 	delayedRequests   prometheus.Counter
 	orderedReads      prometheus.Counter
 	prefetchedLeases  prometheus.Counter
+	preloads          prometheus.Counter
 	earlyRecalls      prometheus.Counter
 	recallTimeouts    prometheus.Counter
 	takeovers         prometheus.Counter
@@ -43,6 +44,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		delayedRequests:   newCounter("kivo_shard_delayed_requests_total", "Client requests that waited for admission to the log."),
 		orderedReads:      newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
 		prefetchedLeases:  newCounter("kivo_shard_prefetched_leases_total", "Leases requested ahead of the reads of a new tree."),
+		preloads:          newCounter("kivo_shard_preloads_total", "Batches of records that were read from a slow store without delaying other requests."),
 		earlyRecalls:      newCounter("kivo_shard_early_recalls_total", "Changes of a shared queue that waited for recalls before their proposal."),
 		recallTimeouts:    newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
 		handoffs:          newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
@@ -65,6 +67,9 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 
 // CountShedRequest counts a request that was refused before it reached a replica.
 func (metrics *Metrics) CountShedRequest() { metrics.shedRequests.Inc() }
+
+// CountPreload counts one batch of reads outside a replica's mutex.
+func (metrics *Metrics) CountPreload() { metrics.preloads.Inc() }
 
 // describeRequest returns the metric label of request, and an inode that it concerns.
 func describeRequest(request *metapb.Request) (kind string, inode uint64) {

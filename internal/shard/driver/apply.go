@@ -12,7 +12,11 @@ const applyTimeSliceDuration = 5 * timeSliceDuration
 
 // Apply implements raftgroup.StateMachine. It blocks while the store is too slow for the log.
 func (driver *Driver) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
-	if awaitedFlush := driver.applyBatch(shard.DecodeCommitted(entries), batch); awaitedFlush != nil {
+	committed := shard.DecodeCommitted(entries)
+	if driver.preloads.isStoreSlow() {
+		driver.preloadEntries(committed)
+	}
+	if awaitedFlush := driver.applyBatch(committed, batch); awaitedFlush != nil {
 		driver.flushAfter(awaitedFlush)
 	}
 }

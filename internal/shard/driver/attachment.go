@@ -107,7 +107,7 @@ func (attachment *Attachment) tryServe(request *metapb.Request) bool {
 		return false
 	}
 	now := time.Now()
-	driver.replica.Serve(attachment.getAttachedLocked(), request, now, now)
+	driver.serveLocked(attachment, request, now, now)
 	driver.advanceLocked(now)
 	return true
 }

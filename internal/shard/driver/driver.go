@@ -24,16 +24,17 @@ type Driver struct {
 	fail     func(err error)
 	liveness *shard.Liveness
 	// report is the last one that was made, or nil if the replica had no state then.
-	report atomic.Pointer[shard.Report]
-	inbox  inbox
-	closed chan struct{}
+	report   atomic.Pointer[shard.Report]
+	inbox    inbox
+	closed   chan struct{}
+	preloads preloadState
 	// timer schedules the inbox's task with isTickDue set.
 	timer     *time.Timer
 	isTickDue atomic.Bool
 
 	// applyMu is held throughout a batch, which releases mu between its entries. No flush may start then. It is taken before mu.
 	applyMu sync.Mutex
-	// mu guards the remaining fields. It is held while the store is read, and never while waiting for another goroutine.
+	// mu guards the remaining fields. It is held while the store is read, except by a preload, and never while waiting for another goroutine.
 	mu      replicaMutex
 	replica *shard.Replica
 	// store is that of the replica. It is nil until Restore, while a snapshot is installed, and after Close.
@@ -67,7 +68,7 @@ func New(group raftgroup.Group, environment shard.Environment, fail func(err err
 
 // Restore implements raftgroup.StateMachine.
 func (driver *Driver) Restore(stored kv.Reader, appliedIndex uint64) {
-	store := kv.NewCache(stored, cacheSize)
+	store := kv.NewCache(timedStore{stored, &driver.preloads.meanReadDuration}, cacheSize)
 	namespace.FilterEntries(store)
 	state, err := shardstate.Load(driver.id, store)
 	if err != nil {
@@ -84,6 +85,7 @@ func (driver *Driver) Restore(stored kv.Reader, appliedIndex uint64) {
 func (driver *Driver) Suspend() {
 	driver.Flush()
 	driver.handle(func(time.Time) { driver.dropStateLocked() })
+	driver.preloads.requests.Wait()
 }
 
 func (driver *Driver) dropStateLocked() {

@@ -143,7 +143,7 @@ func (driver *Driver) runTimeSliceLocked(duration time.Duration, runEvent func(n
 func (driver *Driver) serveNextLocked(queue *fairqueue.Queue[*call], now time.Time) bool {
 	next := driver.inbox.takeCall(queue)
 	if next != nil {
-		driver.replica.Serve(next.attachment.getAttachedLocked(), next.request, next.arrivalTime, now)
+		driver.serveLocked(next.attachment, next.request, next.arrivalTime, now)
 	}
 	return next != nil
 }

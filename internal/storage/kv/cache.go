@@ -33,6 +33,10 @@ type Cache struct {
 	dirty     []*record
 	dirtySize int
 	flushing  []pair
+	// flushCount counts the finished flushes that had writes.
+	flushCount uint64
+	// probe collects the misses during StartFetch, and is otherwise nil.
+	probe *Fetch
 	// decoded lists the records that Load has decoded. A flush leaves only encoded values, which the collector need not scan.
 	decoded []*record
 
@@ -61,20 +65,29 @@ func (cache *Cache) loadRecord(key []byte) *record {
 		current.isUsed = true
 	case cache.findLoadedRange(key) != nil || cache.filter.isAbsent(key):
 		return nil
+	case cache.probe != nil:
+		cache.probe.addKey(key)
+		return nil
 	default:
-		value, isFound := Get(cache.base, key)
-		if !isFound {
-			cache.filter.recordMiss(key)
-		}
-		current = cache.addRecord(key, hash)
-		current.mayBeStored = isFound
-		current.setContent(content{value: value})
-		cache.updateResidence(current)
+		value, _ := Get(cache.base, key)
+		current = cache.addStoredRecord(key, hash, value)
 	}
 	if !current.isPresent() {
 		return nil
 	}
 	return current
+}
+
+// addStoredRecord remembers that the base has value under key, which has no record. value is nil if key is absent.
+func (cache *Cache) addStoredRecord(key []byte, hash uint32, value []byte) *record {
+	if value == nil {
+		cache.filter.recordMiss(key)
+	}
+	added := cache.addRecord(key, hash)
+	added.mayBeStored = value != nil
+	added.setContent(content{value: value})
+	cache.updateResidence(added)
+	return added
 }
 
 // keepDecoded gives current the message that its value decodes to.

@@ -49,6 +49,9 @@ func (cache *Cache) StartFlush() Flush {
 
 // FinishFlush tells the cache that the writes of the last StartFlush have reached the base.
 func (cache *Cache) FinishFlush() {
+	if len(cache.flushing) > 0 {
+		cache.flushCount++
+	}
 	for _, written := range cache.flushing {
 		current := written.source
 		if current.isFlushing = false; !current.isDirty {

@@ -34,7 +34,7 @@ func scanExtents(store kv.Reader, inode volume.InodeID, layerRange *metapb.Layer
 // scanFileExtents is scanExtents for a range of file. Most files have one extent, and a
 // point read finds it: unlike a scan, that skips the store's tables by their filters.
 func scanFileExtents(store kv.Reader, file *inodeRecord, layerRange *metapb.LayerRange, visit func(*metapb.Extent) bool) {
-	if size := file.Attributes.Size; len(file.Layers) == 0 && size <= volume.MaxChunkSize && layerRange.Start < size {
+	if size := file.Attributes.Size; file.mayHaveOneExtent() && layerRange.Start < size {
 		last := &metapb.Extent{}
 		if kv.GetMessage(store, makeExtentKey(file.id(), 0, size), last) && last.Offset <= layerRange.Start {
 			visit(last)
@@ -42,6 +42,17 @@ func scanFileExtents(store kv.Reader, file *inodeRecord, layerRange *metapb.Laye
 		}
 	}
 	scanExtents(store, file.id(), layerRange, visit)
+}
+
+// ProbeContent makes the point read with which scanFileExtents begins.
+func ProbeContent(store kv.Reader, inode volume.InodeID) {
+	if file := readInode(store, inode); file != nil && file.StoredSize > 0 && file.mayHaveOneExtent() {
+		kv.Get(store, makeExtentKey(inode, 0, file.Attributes.Size))
+	}
+}
+
+func (record *inodeRecord) mayHaveOneExtent() bool {
+	return len(record.Layers) == 0 && record.Attributes.Size <= volume.MaxChunkSize
 }
 
 // clipExtent returns the part of extent within [start, end), which must overlap it.
