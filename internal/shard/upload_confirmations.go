@@ -98,9 +98,10 @@ func (replica *Replica) completeConfirmations(confirmations []*call, entry *appl
 		case entry.Confirmations[position] == nil:
 			replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_FENCED})
 		default:
-			reply := replica.newResponseBuilder(current, entry.now)
-			reply.response.Result = &metapb.OperationResult{Index: entry.index, Namespace: entry.Confirmations[position]}
-			reply.send()
+			if !current.attachment.isAbandoned() {
+				result := &metapb.OperationResult{Index: entry.index, Namespace: entry.Confirmations[position]}
+				replica.respond(current, &metapb.Response{Index: entry.index, Result: result, LeaseEpoch: current.attachment.holder.GetEpoch()})
+			}
 		}
 	}
 }

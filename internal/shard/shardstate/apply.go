@@ -63,6 +63,8 @@ type application struct {
 	origin volume.Region
 	// isFenced is State.IsFenced, bound once.
 	isFenced func(volume.SessionID) bool
+	// context is the result of the last newNamespaceContext.
+	context namespace.Context
 }
 
 // Apply executes the entry at index.
@@ -234,8 +236,9 @@ func (apply *application) getTenant() volume.TenantID {
 	return volume.TenantID(apply.entry.GetOperation().GetTenant())
 }
 
+// newNamespaceContext overwrites its previous result.
 func (apply *application) newNamespaceContext() *namespace.Context {
-	return &namespace.Context{
+	apply.context = namespace.Context{
 		Shard:     apply.shard,
 		Index:     apply.index,
 		Version:   apply.Version,
@@ -247,4 +250,5 @@ func (apply *application) newNamespaceContext() *namespace.Context {
 		Tenants:   apply.Tenants,
 		Tenant:    apply.getTenant(),
 	}
+	return &apply.context
 }

@@ -24,10 +24,12 @@ type mutation struct {
 	isAwaitingCeiling bool
 }
 
+// newMutation overwrites its previous result for ctx.
 func newMutation(ctx *Context, store kv.Writer) *mutation {
 	now := &metapb.Timestamp{Seconds: ctx.Time.Unix(), Nanoseconds: uint32(ctx.Time.Nanosecond())}
 	usage := GetUsage(store)
-	return &mutation{Context: ctx, store: store, now: now, usage: usage, checker: claimChecker{store: store, usage: usage, session: ctx.Session}}
+	ctx.mutation = mutation{Context: ctx, store: store, now: now, usage: usage, checker: claimChecker{store: store, usage: usage, session: ctx.Session}}
+	return &ctx.mutation
 }
 
 // editUsage returns the counters and marks them as changed.

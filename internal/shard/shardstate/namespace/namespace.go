@@ -68,6 +68,9 @@ type Context struct {
 	// Tenants may be nil if the store has never had any. Tenant is that of the operation's certificate, or 0.
 	Tenants *Tenants
 	Tenant  volume.TenantID
+
+	// mutation is the result of the last newMutation.
+	mutation mutation
 }
 
 // Initialize writes the initial state of a shard.
