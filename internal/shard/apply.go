@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -49,10 +50,18 @@ type Committed struct {
 }
 
 // DecodeCommitted prepares entries for Apply, which sets their IsStarted. It needs no replica, so it can run concurrently with one.
-func DecodeCommitted(entries []raftgroup.Entry) Committed {
+// It reuses the entries of appended that have the same index and data, so Append must not be running on those.
+func DecodeCommitted(entries []raftgroup.Entry, appended Appended) Committed {
 	decoded := make([]appliedEntry, len(entries))
 	for position, entry := range entries {
-		decoded[position] = appliedEntry{LogEntry: decodeEntry(entry), index: entry.Index, term: entry.Term}
+		_, appended = appended.SplitAfter(entry.Index - 1)
+		current := &decoded[position]
+		current.index, current.term = entry.Index, entry.Term
+		if len(appended) > 0 && appended[0].index == entry.Index && bytes.Equal(appended[0].data, entry.Data) {
+			current.LogEntry = appended[0].LogEntry
+		} else {
+			current.LogEntry = decodeEntry(entry)
+		}
 	}
 	return Committed{entries, decoded}
 }

@@ -99,9 +99,11 @@ func (run *loopback) runStep() {
 	for ; len(run.proposals) > 0; run.proposals = run.proposals[1:] {
 		run.lastIndex++
 		entries := []raftgroup.Entry{{Index: run.lastIndex, Term: 1, Data: run.proposals[0]}}
-		run.replicas[east].Append(shard.DecodeAppended(0, entries), run.now)
-		for _, replica := range run.replicas {
-			replica.Apply(shard.DecodeCommitted(entries), run.now)
+		var appended [volume.RegionCount]shard.Appended
+		appended[east] = shard.DecodeAppended(0, entries)
+		run.replicas[east].Append(appended[east], run.now)
+		for region, replica := range run.replicas {
+			replica.Apply(shard.DecodeCommitted(entries, appended[region]), run.now)
 		}
 	}
 	for _, report := range run.reports {

@@ -39,6 +39,8 @@ type appendedEntry struct {
 	readBarrier
 	*metapb.LogEntry
 	keys []volume.Key
+	// data is the encoding of LogEntry.
+	data []byte
 }
 
 // Appended is a batch of entries that the replica has appended as leader.
@@ -49,9 +51,18 @@ func DecodeAppended(id volume.ShardID, entries []raftgroup.Entry) Appended {
 	appended := make(Appended, len(entries))
 	for position, entry := range entries {
 		decoded := decodeEntry(entry)
-		appended[position] = appendedEntry{readBarrier{entry.Index, entry.Term}, decoded, getBarrierKeys(id, decoded.GetOperation())}
+		appended[position] = appendedEntry{readBarrier{entry.Index, entry.Term}, decoded, getBarrierKeys(id, decoded.GetOperation()), entry.Data}
 	}
 	return appended
+}
+
+// SplitAfter returns the entries before the first whose index is above index, and the others.
+func (entries Appended) SplitAfter(index uint64) (head, tail Appended) {
+	count := 0
+	for count < len(entries) && entries[count].index <= index {
+		count++
+	}
+	return entries[:count:count], entries[count:]
 }
 
 // Append confirms entries early. It must get every entry that the replica appends as leader, in log order.

@@ -91,7 +91,7 @@ func (run *replay) propose(data []byte) error {
 	run.deliveries = append(run.deliveries, func() {
 		run.replicas[east].Append(shard.DecodeAppended(0, entries), run.now)
 		for _, replica := range run.replicas {
-			replica.Apply(shard.DecodeCommitted(entries), run.now)
+			replica.Apply(shard.DecodeCommitted(entries, nil), run.now)
 		}
 	})
 	return nil

@@ -26,7 +26,9 @@ var maxQueuedLoad = fairqueue.Load{Count: 32 << 10, Size: 32 << 20}
 type inbox struct {
 	mu       sync.Mutex
 	appended []raftgroup.Entry
-	progress [volume.RegionCount]*metapb.Progress
+	// unapplied holds the appended entries that the replica has seen, so that Apply need not decode them again.
+	unapplied shard.Appended
+	progress  [volume.RegionCount]*metapb.Progress
 	// clientEvents holds attachments, acknowledgements, detachments and requests for reports. They precede the calls.
 	clientEvents []func(now time.Time)
 	// scans holds listings. They can cost a thousand times as much as other calls, so they queue apart.
@@ -72,6 +74,24 @@ func (box *inbox) takeCall(queue *fairqueue.Queue[*call]) *call {
 	return next
 }
 
+func (box *inbox) addUnapplied(entries shard.Appended) {
+	if len(entries) > 0 {
+		box.mu.Lock()
+		defer box.mu.Unlock()
+		box.unapplied = append(box.unapplied, entries...)
+	}
+}
+
+// takeUnapplied removes and returns the entries up to index.
+func (box *inbox) takeUnapplied(index uint64) (taken shard.Appended) {
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	if taken, box.unapplied = box.unapplied.SplitAfter(index); len(box.unapplied) == 0 {
+		box.unapplied = nil
+	}
+	return taken
+}
+
 func (box *inbox) hasCalls() bool {
 	box.mu.Lock()
 	defer box.mu.Unlock()
@@ -108,6 +128,7 @@ func (driver *Driver) processInbox() {
 	defer driver.mu.Unlock()
 	now := time.Now()
 	replica.Append(appended, now)
+	box.addUnapplied(appended)
 	for _, progress := range reports {
 		if progress != nil {
 			replica.ReceiveProgress(progress, now)
