@@ -257,8 +257,10 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		},
 		HasLocks:       inodes.locks.HasLocks,
 		ListOpenInodes: inodes.listOpenInodes,
-		Logger:         options.Logger,
-		Registerer:     options.Registerer,
+
+		GetTransferredSizes: inodes.chunks.GetTransferredSizes,
+		Logger:              options.Logger,
+		Registerer:          options.Registerer,
 	})
 	if err != nil {
 		inodes.locks.Close()

@@ -39,6 +39,8 @@ type sessionRow struct {
 	// Version is the client's build, if it reports one. SupportedVersion is 0 while the control leader does not know it.
 	Version          string `json:"version,omitempty"`
 	SupportedVersion uint32 `json:"supported_cluster_version,omitempty"`
+
+	load *clientLoad
 }
 
 func (row sessionRow) formatCertificate() string {
@@ -107,6 +109,10 @@ func (admin sessionAdmin) listSessionRows(ctx context.Context) ([]sessionRow, er
 	for _, session := range response.GetSessions() {
 		record := session.GetRecord()
 		client, caller := record.GetOpening().GetClient(), record.GetOpening().GetCaller()
+		var load *clientLoad
+		if rates := session.GetLoad(); rates != nil {
+			load = &clientLoad{rates.Reads, rates.Writes, rates.ReadBytes, rates.WrittenBytes}
+		}
 		rows = append(rows, sessionRow{
 			sessionClient: sessionClient{
 				Session: record.GetId(), Region: admin.regions[client.GetRegion()],
@@ -118,6 +124,7 @@ func (admin sessionAdmin) listSessionRows(ctx context.Context) ([]sessionRow, er
 			Certificate: escapeText(caller.GetCertificateName()), CertificateID: caller.GetCertificateId(), Address: caller.GetAddress(),
 			HoldsMoveLock: record.GetId() == response.GetMoveLockHolder(),
 			Version:       escapeText(session.GetBuild().GetVersion()), SupportedVersion: session.GetBuild().GetSupportedVersion(),
+			load: load,
 		})
 	}
 	return rows, nil

@@ -24,8 +24,8 @@ func (replica *Replica) ReceiveProgress(progress *metapb.Progress, now time.Time
 func (replica *Replica) Acknowledge(attachment *Attachment, ids []uint64, now time.Time) {
 	replica.now = now
 	for _, id := range ids {
-		replica.subleases.Acknowledge(attachment.holder, id)
-		replica.writeLeases.Return(attachment.holder, id, now)
+		replica.report.observeEndedRecall(replica.subleases.Acknowledge(attachment.holder, id), now)
+		replica.report.observeEndedWriteLease(replica.writeLeases.Return(attachment.holder, id, now), now)
 	}
 	replica.observeFinishedRecalls()
 }

@@ -31,6 +31,7 @@ type Report struct {
 	// BusyInodes have the most writes. Only the leader knows them.
 	BusyInodes   []volume.InodeID
 	SlowRequests []SlowRequest
+	ClientDelays []ClientDelay
 }
 
 // SlowRecall is a recall that a client is slow to acknowledge, or never did.
@@ -54,6 +55,7 @@ type reportState struct {
 	timedOutRecalls []SlowRecall
 	// slowRequests is ordered from slowest to fastest.
 	slowRequests []SlowRequest
+	delays       []ClientDelay
 }
 
 // GetReport describes the replica, which must have state.
@@ -68,6 +70,7 @@ func (replica *Replica) GetReport(now time.Time) Report {
 		SubleaseCount:    replica.subleases.Count(),
 		SlowRecalls:      slices.Clone(replica.report.timedOutRecalls),
 		SlowRequests:     slices.Clone(replica.report.slowRequests),
+		ClientDelays:     slices.Clone(replica.report.delays),
 	}
 	if replica.migration != nil {
 		report.BusyInodes = replica.migration.traffic.GetBusiest(maxReportedCount)
@@ -86,6 +89,7 @@ func (replica *Replica) GetReport(now time.Time) Report {
 }
 
 func (state *reportState) prune(now time.Time) {
+	state.delays = slices.DeleteFunc(state.delays, func(delay ClientDelay) bool { return now.Sub(delay.EndTime) > reportPeriod })
 	state.timedOutRecalls = slices.DeleteFunc(state.timedOutRecalls, func(recall SlowRecall) bool { return now.Sub(recall.StartTime) > reportPeriod })
 	state.slowRequests = slices.DeleteFunc(state.slowRequests, func(request SlowRequest) bool { return now.Sub(request.EndTime) > reportPeriod })
 }
@@ -107,6 +111,7 @@ func (replica *Replica) observeTimedOutRecalls(recalls []*lease.Recall, now time
 	replica.report.prune(now)
 	for _, recall := range recalls {
 		replica.report.timedOutRecalls = addSlowRecall(replica.report.timedOutRecalls, recall, true)
+		replica.report.observeEndedRecall(recall, now)
 	}
 }
 

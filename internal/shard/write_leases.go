@@ -220,6 +220,7 @@ func (replica *Replica) advanceWriteLeases(now time.Time) {
 
 func (replica *Replica) expireWriteLeases(now time.Time) {
 	for _, revoked := range replica.writeLeases.Expire(now) {
+		replica.report.observeEndedWriteLease(revoked, now)
 		replica.Metrics.recallTimeouts.Inc()
 		replica.Logger.Warn("client did not return a write lease within its term", "session", revoked.GetSession(), "key", revoked.Key)
 	}

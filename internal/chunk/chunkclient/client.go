@@ -54,6 +54,8 @@ type Client struct {
 	config      Config
 	metrics     metrics
 	lastCounter atomic.Uint64
+	// readSize and uploadedSize count the bytes of finished transfers.
+	readSize, uploadedSize atomic.Uint64
 	// waitingSince is when uploads began to meet chunk.ErrAwaitingCollection, or nil.
 	waitingSince  atomic.Pointer[time.Time]
 	spaceWarnings rate.Sometimes
@@ -75,7 +77,6 @@ type Client struct {
 
 type metrics struct {
 	smallUploadSeconds           prometheus.Histogram
-	uploadedBytes, readBytes     prometheus.Counter
 	uploadRetries, readFallbacks prometheus.Counter
 	spaceWaits                   prometheus.Counter
 }
@@ -90,17 +91,25 @@ func New(config Config) *Client {
 			Name: "kivo_chunk_client_small_upload_seconds", Help: "Time until two regions have synced a chunk of up to 256 KiB.",
 			Buckets: prometheus.ExponentialBuckets(0.008, math.Sqrt2, 20),
 		}),
-		uploadedBytes: newCounter("kivo_chunk_client_uploaded_bytes_total", "Bytes of acknowledged uploads."),
-		readBytes:     newCounter("kivo_chunk_client_read_bytes_total", "Bytes of verified reads."),
 		uploadRetries: newCounter("kivo_chunk_client_upload_retries_total", "Upload attempts that failed and were retried."),
 		spaceWaits:    newCounter("kivo_chunk_client_space_waits_total", "Upload attempts that met a full store while collection was pending."),
 		readFallbacks: newCounter("kivo_chunk_client_read_fallbacks_total", "Reads that another region answered."),
 	}}
+	exportSize := func(name, help string, size *atomic.Uint64) {
+		promauto.With(config.Registerer).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(size.Load()) })
+	}
+	exportSize("kivo_chunk_client_uploaded_bytes_total", "Bytes of acknowledged uploads.", &client.uploadedSize)
+	exportSize("kivo_chunk_client_read_bytes_total", "Bytes of verified reads.", &client.readSize)
 	client.ctx, client.cancel = context.WithCancelCause(context.Background())
 	client.spaceWarnings.Interval = collectionTimeout
 	client.mu.links = map[volume.NodeID]*link{}
 	client.workers.Go(client.runHealthRefreshes)
 	return client
+}
+
+// GetTransferredSizes returns the bytes of the reads and uploads that have succeeded.
+func (client *Client) GetTransferredSizes() (readSize, uploadedSize uint64) {
+	return client.readSize.Load(), client.uploadedSize.Load()
 }
 
 // Close fails all uploads and reads, and waits for the client's goroutines.

@@ -40,7 +40,7 @@ func (client *Client) Read(ctx context.Context, message *metapb.ChunkReference, 
 	if err != nil {
 		return nil, fmt.Errorf("read chunk %v: %w", reference.ID, err)
 	}
-	client.metrics.readBytes.Add(float64(length))
+	client.readSize.Add(uint64(length))
 	return data[int(offset)-span.Start:][:length:length], nil
 }
 

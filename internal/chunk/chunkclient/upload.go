@@ -150,7 +150,7 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 	if len(data) <= chunk.MaxSmallSize {
 		client.metrics.smallUploadSeconds.Observe(time.Since(start).Seconds())
 	}
-	client.metrics.uploadedBytes.Add(float64(len(data)))
+	client.uploadedSize.Add(uint64(len(data)))
 	return nil
 }
 

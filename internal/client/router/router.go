@@ -90,6 +90,8 @@ type Config struct {
 	HasLocks func() bool
 	// ListOpenInodes, if set, returns the open inodes that may have been unlinked.
 	ListOpenInodes func() []volume.InodeID
+	// GetTransferredSizes, if set, returns the bytes of chunks that the client has read and uploaded so far.
+	GetTransferredSizes func() (readSize, writtenSize uint64)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Registerer may be nil.

@@ -193,10 +193,10 @@ func (session *Session) renewPeriodically() {
 	reporter := openInodeReporter{listOpenInodes: router.config.ListOpenInodes}
 	var report *controlpb.OpenInodeReport
 	var inspection *candidateInspection
-	build := newClientBuild()
+	build, meter := newClientBuild(), session.newLoadMeter()
 	for lastSendTime := session.origin; report != nil || wait.Sleep(session.ctx, renewalInterval-time.Since(lastSendTime)) == nil; {
 		request := &controlpb.RenewSessionRequest{
-			Token: session.Token(), ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report, Build: build,
+			Token: session.Token(), ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report, Build: build, Load: meter.measureLoad(),
 		}
 		response, sendTime, err := callControl(session.ctx, router.control, controlpb.ControlClient.RenewSession, request)
 		if err != nil {

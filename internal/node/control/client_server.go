@@ -83,6 +83,22 @@ func copyBuild(build *controlpb.ClientBuild) *controlpb.ClientBuild {
 	}
 }
 
+// copyLoad omits unknown fields, and replaces what is no rate by 0.
+func copyLoad(load *controlpb.ClientLoad) *controlpb.ClientLoad {
+	if load == nil {
+		return nil
+	}
+	sanitize := func(rate float32) float32 {
+		if rate > 0 && rate < 1<<50 {
+			return rate
+		}
+		return 0
+	}
+	return &controlpb.ClientLoad{
+		Reads: sanitize(load.Reads), Writes: sanitize(load.Writes), ReadBytes: sanitize(load.ReadBytes), WrittenBytes: sanitize(load.WrittenBytes),
+	}
+}
+
 func validateOpenRequest(request *controlpb.OpenSessionRequest) error {
 	if version := request.GetProtocolVersion(); version != controlpb.ProtocolVersion {
 		return status.Errorf(codes.InvalidArgument, "the client has protocol version %d, expected %d", version, controlpb.ProtocolVersion)
@@ -178,6 +194,7 @@ func (server *clientServer) RenewSession(ctx context.Context, request *controlpb
 	}
 	renewal := &controlpb.Renewal{
 		Session: uint64(session), Position: copyPosition(request.GetToken().GetPosition()), Build: copyBuild(request.GetBuild()),
+		Load: copyLoad(request.GetLoad()),
 	}
 	if report := request.GetReport(); report != nil {
 		if count := len(report.GetInodes()); count > controlpb.MaxReportedInodeCount {

@@ -34,7 +34,7 @@ var errNotLeader = errors.New("this node does not lead the control log")
 // it has applied all entries of earlier terms. And an expiry applies only in the term
 // of the leader that decided it, which acknowledges no renewal from then on.
 //
-// The replica's mutex guards isExpired, builds and collector.
+// The replica's mutex guards isExpired, builds, loads and collector.
 type leader struct {
 	replica    *replica
 	term       uint64
@@ -44,6 +44,7 @@ type leader struct {
 
 	isExpired map[volume.SessionID]bool
 	builds    map[volume.SessionID]*controlpb.ClientBuild
+	loads     map[volume.SessionID]*controlpb.ClientLoad
 	collector collector
 	snapshots *snapshotCoordinator
 }
@@ -51,6 +52,7 @@ type leader struct {
 func startLeader(replica *replica, term uint64) *leader {
 	started := &leader{replica: replica, term: term, isExpired: make(map[volume.SessionID]bool)}
 	started.builds = make(map[volume.SessionID]*controlpb.ClientBuild)
+	started.loads = make(map[volume.SessionID]*controlpb.ClientLoad)
 	started.ctx, started.cancel = context.WithCancel(context.Background())
 	started.snapshots = newSnapshotCoordinator(started)
 	started.goroutines.Go(started.snapshots.run)
@@ -103,6 +105,7 @@ func (leader *leader) renewSessions(ctx context.Context, batch *controlpb.Renewa
 		if state := leader.replica.mu.state; state.isLive(renewal.GetSession()) && state.hasPosition(renewal.GetPosition()) && !leader.isExpired[id] {
 			result.IsRenewed, result.CollectionRound = true, leader.collector.acceptReport(id, renewal.GetReport())
 			result.ActiveVersion, leader.builds[id] = committed.GetActiveVersion(), cmp.Or(renewal.GetBuild(), leader.builds[id])
+			leader.loads[id] = renewal.GetLoad()
 		}
 		response.Results = append(response.Results, result)
 	}
@@ -125,6 +128,9 @@ func (leader *leader) listSessions(ctx context.Context) (*controlpb.ListSessions
 		record = record.CloneVT()
 		record.Opening.Nonce = 0 // It would yield the session's token.
 		session := &controlpb.SessionStatus{Record: record, IdleNanoseconds: int64(idleDuration), Build: leader.builds[id]}
+		if idleDuration < volume.SessionTerm/2 {
+			session.Load = leader.loads[id]
+		}
 		response.Sessions = append(response.Sessions, session)
 	}
 	slices.SortFunc(response.Sessions, func(left, right *controlpb.SessionStatus) int {
@@ -156,6 +162,7 @@ func (leader *leader) markOverdueSessions() (overdue []uint64) {
 	state, service := leader.replica.mu.state, leader.replica.service
 	maps.DeleteFunc(leader.isExpired, func(id volume.SessionID, _ bool) bool { return state.sessions[id] == nil })
 	maps.DeleteFunc(leader.builds, func(id volume.SessionID, _ *controlpb.ClientBuild) bool { return state.sessions[id] == nil })
+	maps.DeleteFunc(leader.loads, func(id volume.SessionID, _ *controlpb.ClientLoad) bool { return state.sessions[id] == nil })
 	for id, record := range state.sessions {
 		if isEnding(record) || !leader.isExpired[id] && leader.replica.mu.timers.getIdleDuration(id) < expiryDelay {
 			continue

@@ -127,7 +127,9 @@ type SessionStatus struct {
 	// Since the last renewal, or since the leader was elected.
 	IdleNanoseconds int64 `protobuf:"varint,2,opt,name=idle_nanoseconds,json=idleNanoseconds,proto3" json:"idle_nanoseconds,omitempty"`
 	// Absent until a renewal has reported it to the current leader.
-	Build         *ClientBuild `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	Build *ClientBuild `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	// That of the last renewal.
+	Load          *ClientLoad `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *SessionStatus) GetIdleNanoseconds() int64 {
 func (x *SessionStatus) GetBuild() *ClientBuild {
 	if x != nil {
 		return x.Build
+	}
+	return nil
+}
+
+func (x *SessionStatus) GetLoad() *ClientLoad {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -449,11 +458,12 @@ const file_internal_pb_controlpb_admin_proto_rawDesc = "" +
 	"\x14ListSessionsResponse\x127\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1b.kivo.control.SessionStatusR\bsessions\x12!\n" +
 	"\flast_session\x18\x02 \x01(\x04R\vlastSession\x12(\n" +
-	"\x10move_lock_holder\x18\x03 \x01(\x04R\x0emoveLockHolder\"\xa0\x01\n" +
+	"\x10move_lock_holder\x18\x03 \x01(\x04R\x0emoveLockHolder\"\xce\x01\n" +
 	"\rSessionStatus\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.kivo.control.SessionRecordR\x06record\x12)\n" +
 	"\x10idle_nanoseconds\x18\x02 \x01(\x03R\x0fidleNanoseconds\x12/\n" +
-	"\x05build\x18\x03 \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"/\n" +
+	"\x05build\x18\x03 \x01(\v2\x19.kivo.control.ClientBuildR\x05build\x12,\n" +
+	"\x04load\x182 \x01(\v2\x18.kivo.control.ClientLoadR\x04load\"/\n" +
 	"\x13EvictSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\"\x16\n" +
 	"\x14EvictSessionResponse\"\x12\n" +
@@ -496,26 +506,28 @@ var file_internal_pb_controlpb_admin_proto_goTypes = []any{
 	(*FinalizeResponse)(nil),     // 8: kivo.control.FinalizeResponse
 	(*SessionRecord)(nil),        // 9: kivo.control.SessionRecord
 	(*ClientBuild)(nil),          // 10: kivo.control.ClientBuild
-	(*metapb.InodeLocks)(nil),    // 11: kivo.meta.InodeLocks
+	(*ClientLoad)(nil),           // 11: kivo.control.ClientLoad
+	(*metapb.InodeLocks)(nil),    // 12: kivo.meta.InodeLocks
 }
 var file_internal_pb_controlpb_admin_proto_depIdxs = []int32{
 	2,  // 0: kivo.control.ListSessionsResponse.sessions:type_name -> kivo.control.SessionStatus
 	9,  // 1: kivo.control.SessionStatus.record:type_name -> kivo.control.SessionRecord
 	10, // 2: kivo.control.SessionStatus.build:type_name -> kivo.control.ClientBuild
-	11, // 3: kivo.control.ListLocksResponse.locks:type_name -> kivo.meta.InodeLocks
-	0,  // 4: kivo.control.SessionAdmin.ListSessions:input_type -> kivo.control.ListSessionsRequest
-	3,  // 5: kivo.control.SessionAdmin.EvictSession:input_type -> kivo.control.EvictSessionRequest
-	5,  // 6: kivo.control.SessionAdmin.ListLocks:input_type -> kivo.control.ListLocksRequest
-	7,  // 7: kivo.control.SessionAdmin.FinalizeUpgrade:input_type -> kivo.control.FinalizeRequest
-	1,  // 8: kivo.control.SessionAdmin.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	4,  // 9: kivo.control.SessionAdmin.EvictSession:output_type -> kivo.control.EvictSessionResponse
-	6,  // 10: kivo.control.SessionAdmin.ListLocks:output_type -> kivo.control.ListLocksResponse
-	8,  // 11: kivo.control.SessionAdmin.FinalizeUpgrade:output_type -> kivo.control.FinalizeResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 3: kivo.control.SessionStatus.load:type_name -> kivo.control.ClientLoad
+	12, // 4: kivo.control.ListLocksResponse.locks:type_name -> kivo.meta.InodeLocks
+	0,  // 5: kivo.control.SessionAdmin.ListSessions:input_type -> kivo.control.ListSessionsRequest
+	3,  // 6: kivo.control.SessionAdmin.EvictSession:input_type -> kivo.control.EvictSessionRequest
+	5,  // 7: kivo.control.SessionAdmin.ListLocks:input_type -> kivo.control.ListLocksRequest
+	7,  // 8: kivo.control.SessionAdmin.FinalizeUpgrade:input_type -> kivo.control.FinalizeRequest
+	1,  // 9: kivo.control.SessionAdmin.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	4,  // 10: kivo.control.SessionAdmin.EvictSession:output_type -> kivo.control.EvictSessionResponse
+	6,  // 11: kivo.control.SessionAdmin.ListLocks:output_type -> kivo.control.ListLocksResponse
+	8,  // 12: kivo.control.SessionAdmin.FinalizeUpgrade:output_type -> kivo.control.FinalizeResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_admin_proto_init() }

@@ -137,6 +137,77 @@ func (x *ClientBuild) GetSupportedVersion() uint32 {
 	return 0
 }
 
+// ClientLoad is what a client has sent to the nodes since its last renewal, per second. It is never logged.
+type ClientLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Metadata requests that are no operations, and those that are.
+	Reads  float32 `protobuf:"fixed32,1,opt,name=reads,proto3" json:"reads,omitempty"`
+	Writes float32 `protobuf:"fixed32,2,opt,name=writes,proto3" json:"writes,omitempty"`
+	// The bytes of chunks.
+	ReadBytes     float32 `protobuf:"fixed32,3,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	WrittenBytes  float32 `protobuf:"fixed32,4,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientLoad) Reset() {
+	*x = ClientLoad{}
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientLoad) ProtoMessage() {}
+
+func (x *ClientLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientLoad.ProtoReflect.Descriptor instead.
+func (*ClientLoad) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClientLoad) GetReads() float32 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *ClientLoad) GetWrites() float32 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *ClientLoad) GetReadBytes() float32 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
+func (x *ClientLoad) GetWrittenBytes() float32 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
 type OpenSessionRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
@@ -158,7 +229,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +241,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +254,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenSessionRequest) GetProtocolVersion() uint32 {
@@ -264,7 +335,7 @@ type OpenSessionResponse struct {
 
 func (x *OpenSessionResponse) Reset() {
 	*x = OpenSessionResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +347,7 @@ func (x *OpenSessionResponse) String() string {
 func (*OpenSessionResponse) ProtoMessage() {}
 
 func (x *OpenSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +360,7 @@ func (x *OpenSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionResponse.ProtoReflect.Descriptor instead.
 func (*OpenSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OpenSessionResponse) GetToken() *metapb.SessionToken {
@@ -358,7 +429,7 @@ type FenceSessionsRequest struct {
 
 func (x *FenceSessionsRequest) Reset() {
 	*x = FenceSessionsRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +441,7 @@ func (x *FenceSessionsRequest) String() string {
 func (*FenceSessionsRequest) ProtoMessage() {}
 
 func (x *FenceSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +454,7 @@ func (x *FenceSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceSessionsRequest.ProtoReflect.Descriptor instead.
 func (*FenceSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FenceSessionsRequest) GetTokens() []*metapb.SessionToken {
@@ -408,7 +479,7 @@ type FenceSessionsResponse struct {
 
 func (x *FenceSessionsResponse) Reset() {
 	*x = FenceSessionsResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +491,7 @@ func (x *FenceSessionsResponse) String() string {
 func (*FenceSessionsResponse) ProtoMessage() {}
 
 func (x *FenceSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +504,7 @@ func (x *FenceSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceSessionsResponse.ProtoReflect.Descriptor instead.
 func (*FenceSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 type RenewSessionRequest struct {
@@ -443,13 +514,14 @@ type RenewSessionRequest struct {
 	Report            *OpenInodeReport       `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	// As in OpenSessionRequest.
 	Build         *ClientBuild `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	Load          *ClientLoad  `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewSessionRequest) Reset() {
 	*x = RenewSessionRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +533,7 @@ func (x *RenewSessionRequest) String() string {
 func (*RenewSessionRequest) ProtoMessage() {}
 
 func (x *RenewSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +546,7 @@ func (x *RenewSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionRequest.ProtoReflect.Descriptor instead.
 func (*RenewSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RenewSessionRequest) GetToken() *metapb.SessionToken {
@@ -505,6 +577,13 @@ func (x *RenewSessionRequest) GetBuild() *ClientBuild {
 	return nil
 }
 
+func (x *RenewSessionRequest) GetLoad() *ClientLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 // OpenInodeReport lists the open inodes that may be unlinked. The client lists
 // them after it has learned of the round.
 type OpenInodeReport struct {
@@ -519,7 +598,7 @@ type OpenInodeReport struct {
 
 func (x *OpenInodeReport) Reset() {
 	*x = OpenInodeReport{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +610,7 @@ func (x *OpenInodeReport) String() string {
 func (*OpenInodeReport) ProtoMessage() {}
 
 func (x *OpenInodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +623,7 @@ func (x *OpenInodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenInodeReport.ProtoReflect.Descriptor instead.
 func (*OpenInodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenInodeReport) GetRound() uint64 {
@@ -584,7 +663,7 @@ type RenewSessionResponse struct {
 
 func (x *RenewSessionResponse) Reset() {
 	*x = RenewSessionResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +675,7 @@ func (x *RenewSessionResponse) String() string {
 func (*RenewSessionResponse) ProtoMessage() {}
 
 func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +688,7 @@ func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionResponse.ProtoReflect.Descriptor instead.
 func (*RenewSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewSessionResponse) GetClusterMap() *clusterpb.ClusterMap {
@@ -650,7 +729,7 @@ type CandidateRequest struct {
 
 func (x *CandidateRequest) Reset() {
 	*x = CandidateRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +741,7 @@ func (x *CandidateRequest) String() string {
 func (*CandidateRequest) ProtoMessage() {}
 
 func (x *CandidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +754,7 @@ func (x *CandidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidateRequest.ProtoReflect.Descriptor instead.
 func (*CandidateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CandidateRequest) GetRound() uint64 {
@@ -706,7 +785,7 @@ type CandidatePage struct {
 
 func (x *CandidatePage) Reset() {
 	*x = CandidatePage{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +797,7 @@ func (x *CandidatePage) String() string {
 func (*CandidatePage) ProtoMessage() {}
 
 func (x *CandidatePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +810,7 @@ func (x *CandidatePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidatePage.ProtoReflect.Descriptor instead.
 func (*CandidatePage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CandidatePage) GetInodeDeltas() []uint64 {
@@ -764,7 +843,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +855,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +868,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CloseSessionRequest) GetToken() *metapb.SessionToken {
@@ -807,7 +886,7 @@ type CloseSessionResponse struct {
 
 func (x *CloseSessionResponse) Reset() {
 	*x = CloseSessionResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +898,7 @@ func (x *CloseSessionResponse) String() string {
 func (*CloseSessionResponse) ProtoMessage() {}
 
 func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +911,7 @@ func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionResponse.ProtoReflect.Descriptor instead.
 func (*CloseSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 type AllocateInodeRangeRequest struct {
@@ -844,7 +923,7 @@ type AllocateInodeRangeRequest struct {
 
 func (x *AllocateInodeRangeRequest) Reset() {
 	*x = AllocateInodeRangeRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +935,7 @@ func (x *AllocateInodeRangeRequest) String() string {
 func (*AllocateInodeRangeRequest) ProtoMessage() {}
 
 func (x *AllocateInodeRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +948,7 @@ func (x *AllocateInodeRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateInodeRangeRequest.ProtoReflect.Descriptor instead.
 func (*AllocateInodeRangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AllocateInodeRangeRequest) GetToken() *metapb.SessionToken {
@@ -890,7 +969,7 @@ type AllocateInodeRangeResponse struct {
 
 func (x *AllocateInodeRangeResponse) Reset() {
 	*x = AllocateInodeRangeResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +981,7 @@ func (x *AllocateInodeRangeResponse) String() string {
 func (*AllocateInodeRangeResponse) ProtoMessage() {}
 
 func (x *AllocateInodeRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +994,7 @@ func (x *AllocateInodeRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateInodeRangeResponse.ProtoReflect.Descriptor instead.
 func (*AllocateInodeRangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AllocateInodeRangeResponse) GetInodeRange() uint32 {
@@ -944,7 +1023,7 @@ type MoveLockRequest struct {
 
 func (x *MoveLockRequest) Reset() {
 	*x = MoveLockRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1035,7 @@ func (x *MoveLockRequest) String() string {
 func (*MoveLockRequest) ProtoMessage() {}
 
 func (x *MoveLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1048,7 @@ func (x *MoveLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLockRequest.ProtoReflect.Descriptor instead.
 func (*MoveLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveLockRequest) GetToken() *metapb.SessionToken {
@@ -996,7 +1075,7 @@ type MoveLockResponse struct {
 
 func (x *MoveLockResponse) Reset() {
 	*x = MoveLockResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1087,7 @@ func (x *MoveLockResponse) String() string {
 func (*MoveLockResponse) ProtoMessage() {}
 
 func (x *MoveLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1100,7 @@ func (x *MoveLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLockResponse.ProtoReflect.Descriptor instead.
 func (*MoveLockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveLockResponse) GetIsHeld() bool {
@@ -1043,7 +1122,14 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\rR\x06region\"T\n" +
 	"\vClientBuild\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12+\n" +
-	"\x11supported_version\x18\x02 \x01(\rR\x10supportedVersion\"\x9d\x03\n" +
+	"\x11supported_version\x18\x02 \x01(\rR\x10supportedVersion\"~\n" +
+	"\n" +
+	"ClientLoad\x12\x14\n" +
+	"\x05reads\x18\x01 \x01(\x02R\x05reads\x12\x16\n" +
+	"\x06writes\x18\x02 \x01(\x02R\x06writes\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x03 \x01(\x02R\treadBytes\x12#\n" +
+	"\rwritten_bytes\x18\x04 \x01(\x02R\fwrittenBytes\"\x9d\x03\n" +
 	"\x12OpenSessionRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x123\n" +
@@ -1071,12 +1157,13 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x14FenceSessionsRequest\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.kivo.meta.SessionTokenR\x06tokens\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x17\n" +
-	"\x15FenceSessionsResponse\"\xdc\x01\n" +
+	"\x15FenceSessionsResponse\"\x8a\x02\n" +
 	"\x13RenewSessionRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12.\n" +
 	"\x13cluster_map_version\x18\x02 \x01(\x04R\x11clusterMapVersion\x125\n" +
 	"\x06report\x18\x03 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\x12/\n" +
-	"\x05build\x18\x04 \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"Z\n" +
+	"\x05build\x18\x04 \x01(\v2\x19.kivo.control.ClientBuildR\x05build\x12,\n" +
+	"\x04load\x182 \x01(\v2\x18.kivo.control.ClientLoadR\x04load\"Z\n" +
 	"\x0fOpenInodeReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06inodes\x18\x02 \x03(\x06R\x06inodes\x12\x19\n" +
@@ -1132,70 +1219,72 @@ func file_internal_pb_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_pb_controlpb_control_proto_rawDescData
 }
 
-var file_internal_pb_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_pb_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_pb_controlpb_control_proto_goTypes = []any{
 	(*ClientIdentity)(nil),             // 0: kivo.control.ClientIdentity
 	(*ClientBuild)(nil),                // 1: kivo.control.ClientBuild
-	(*OpenSessionRequest)(nil),         // 2: kivo.control.OpenSessionRequest
-	(*OpenSessionResponse)(nil),        // 3: kivo.control.OpenSessionResponse
-	(*FenceSessionsRequest)(nil),       // 4: kivo.control.FenceSessionsRequest
-	(*FenceSessionsResponse)(nil),      // 5: kivo.control.FenceSessionsResponse
-	(*RenewSessionRequest)(nil),        // 6: kivo.control.RenewSessionRequest
-	(*OpenInodeReport)(nil),            // 7: kivo.control.OpenInodeReport
-	(*RenewSessionResponse)(nil),       // 8: kivo.control.RenewSessionResponse
-	(*CandidateRequest)(nil),           // 9: kivo.control.CandidateRequest
-	(*CandidatePage)(nil),              // 10: kivo.control.CandidatePage
-	(*CloseSessionRequest)(nil),        // 11: kivo.control.CloseSessionRequest
-	(*CloseSessionResponse)(nil),       // 12: kivo.control.CloseSessionResponse
-	(*AllocateInodeRangeRequest)(nil),  // 13: kivo.control.AllocateInodeRangeRequest
-	(*AllocateInodeRangeResponse)(nil), // 14: kivo.control.AllocateInodeRangeResponse
-	(*MoveLockRequest)(nil),            // 15: kivo.control.MoveLockRequest
-	(*MoveLockResponse)(nil),           // 16: kivo.control.MoveLockResponse
-	(*metapb.SessionToken)(nil),        // 17: kivo.meta.SessionToken
-	(*metapb.HistoryPosition)(nil),     // 18: kivo.meta.HistoryPosition
-	(*clusterpb.ClusterMap)(nil),       // 19: kivo.cluster.ClusterMap
-	(*metapb.InodeRangeGrant)(nil),     // 20: kivo.meta.InodeRangeGrant
+	(*ClientLoad)(nil),                 // 2: kivo.control.ClientLoad
+	(*OpenSessionRequest)(nil),         // 3: kivo.control.OpenSessionRequest
+	(*OpenSessionResponse)(nil),        // 4: kivo.control.OpenSessionResponse
+	(*FenceSessionsRequest)(nil),       // 5: kivo.control.FenceSessionsRequest
+	(*FenceSessionsResponse)(nil),      // 6: kivo.control.FenceSessionsResponse
+	(*RenewSessionRequest)(nil),        // 7: kivo.control.RenewSessionRequest
+	(*OpenInodeReport)(nil),            // 8: kivo.control.OpenInodeReport
+	(*RenewSessionResponse)(nil),       // 9: kivo.control.RenewSessionResponse
+	(*CandidateRequest)(nil),           // 10: kivo.control.CandidateRequest
+	(*CandidatePage)(nil),              // 11: kivo.control.CandidatePage
+	(*CloseSessionRequest)(nil),        // 12: kivo.control.CloseSessionRequest
+	(*CloseSessionResponse)(nil),       // 13: kivo.control.CloseSessionResponse
+	(*AllocateInodeRangeRequest)(nil),  // 14: kivo.control.AllocateInodeRangeRequest
+	(*AllocateInodeRangeResponse)(nil), // 15: kivo.control.AllocateInodeRangeResponse
+	(*MoveLockRequest)(nil),            // 16: kivo.control.MoveLockRequest
+	(*MoveLockResponse)(nil),           // 17: kivo.control.MoveLockResponse
+	(*metapb.SessionToken)(nil),        // 18: kivo.meta.SessionToken
+	(*metapb.HistoryPosition)(nil),     // 19: kivo.meta.HistoryPosition
+	(*clusterpb.ClusterMap)(nil),       // 20: kivo.cluster.ClusterMap
+	(*metapb.InodeRangeGrant)(nil),     // 21: kivo.meta.InodeRangeGrant
 }
 var file_internal_pb_controlpb_control_proto_depIdxs = []int32{
 	0,  // 0: kivo.control.OpenSessionRequest.client:type_name -> kivo.control.ClientIdentity
-	17, // 1: kivo.control.OpenSessionRequest.previous:type_name -> kivo.meta.SessionToken
-	18, // 2: kivo.control.OpenSessionRequest.position:type_name -> kivo.meta.HistoryPosition
+	18, // 1: kivo.control.OpenSessionRequest.previous:type_name -> kivo.meta.SessionToken
+	19, // 2: kivo.control.OpenSessionRequest.position:type_name -> kivo.meta.HistoryPosition
 	1,  // 3: kivo.control.OpenSessionRequest.build:type_name -> kivo.control.ClientBuild
-	17, // 4: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
-	19, // 5: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	17, // 6: kivo.control.OpenSessionResponse.unfenced_predecessors:type_name -> kivo.meta.SessionToken
-	20, // 7: kivo.control.OpenSessionResponse.range_grant:type_name -> kivo.meta.InodeRangeGrant
-	17, // 8: kivo.control.FenceSessionsRequest.tokens:type_name -> kivo.meta.SessionToken
-	17, // 9: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
-	7,  // 10: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
+	18, // 4: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
+	20, // 5: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	18, // 6: kivo.control.OpenSessionResponse.unfenced_predecessors:type_name -> kivo.meta.SessionToken
+	21, // 7: kivo.control.OpenSessionResponse.range_grant:type_name -> kivo.meta.InodeRangeGrant
+	18, // 8: kivo.control.FenceSessionsRequest.tokens:type_name -> kivo.meta.SessionToken
+	18, // 9: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
+	8,  // 10: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
 	1,  // 11: kivo.control.RenewSessionRequest.build:type_name -> kivo.control.ClientBuild
-	19, // 12: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	18, // 13: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
-	17, // 14: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
-	17, // 15: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
-	20, // 16: kivo.control.AllocateInodeRangeResponse.range_grant:type_name -> kivo.meta.InodeRangeGrant
-	17, // 17: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
-	2,  // 18: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
-	6,  // 19: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
-	9,  // 20: kivo.control.Control.ListCandidates:input_type -> kivo.control.CandidateRequest
-	11, // 21: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
-	4,  // 22: kivo.control.Control.FenceSessions:input_type -> kivo.control.FenceSessionsRequest
-	13, // 23: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
-	15, // 24: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
-	15, // 25: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
-	3,  // 26: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
-	8,  // 27: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
-	10, // 28: kivo.control.Control.ListCandidates:output_type -> kivo.control.CandidatePage
-	12, // 29: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
-	5,  // 30: kivo.control.Control.FenceSessions:output_type -> kivo.control.FenceSessionsResponse
-	14, // 31: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
-	16, // 32: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
-	16, // 33: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 12: kivo.control.RenewSessionRequest.load:type_name -> kivo.control.ClientLoad
+	20, // 13: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	19, // 14: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
+	18, // 15: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
+	18, // 16: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
+	21, // 17: kivo.control.AllocateInodeRangeResponse.range_grant:type_name -> kivo.meta.InodeRangeGrant
+	18, // 18: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
+	3,  // 19: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
+	7,  // 20: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
+	10, // 21: kivo.control.Control.ListCandidates:input_type -> kivo.control.CandidateRequest
+	12, // 22: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
+	5,  // 23: kivo.control.Control.FenceSessions:input_type -> kivo.control.FenceSessionsRequest
+	14, // 24: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
+	16, // 25: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
+	16, // 26: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
+	4,  // 27: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
+	9,  // 28: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
+	11, // 29: kivo.control.Control.ListCandidates:output_type -> kivo.control.CandidatePage
+	13, // 30: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
+	6,  // 31: kivo.control.Control.FenceSessions:output_type -> kivo.control.FenceSessionsResponse
+	15, // 32: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
+	17, // 33: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
+	17, // 34: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
+	27, // [27:35] is the sub-list for method output_type
+	19, // [19:27] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_control_proto_init() }
@@ -1209,7 +1298,7 @@ func file_internal_pb_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_control_proto_rawDesc), len(file_internal_pb_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

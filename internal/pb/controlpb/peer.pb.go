@@ -29,6 +29,7 @@ type Renewal struct {
 	Position *metapb.HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// Absent if the relaying node has a build of version 3.
 	Build         *ClientBuild `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	Load          *ClientLoad  `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +88,13 @@ func (x *Renewal) GetPosition() *metapb.HistoryPosition {
 func (x *Renewal) GetBuild() *ClientBuild {
 	if x != nil {
 		return x.Build
+	}
+	return nil
+}
+
+func (x *Renewal) GetLoad() *ClientLoad {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -474,12 +482,13 @@ var File_internal_pb_controlpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\n" +
-	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a\"internal/pb/controlpb/access.proto\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\xc3\x01\n" +
+	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a\"internal/pb/controlpb/access.proto\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\xf1\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\x126\n" +
 	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12/\n" +
-	"\x05build\x18\x04 \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"A\n" +
+	"\x05build\x18\x04 \x01(\v2\x19.kivo.control.ClientBuildR\x05build\x12,\n" +
+	"\x04load\x182 \x01(\v2\x18.kivo.control.ClientLoadR\x04load\"A\n" +
 	"\fRenewalBatch\x121\n" +
 	"\brenewals\x18\x01 \x03(\v2\x15.kivo.control.RenewalR\brenewals\"\xb8\x01\n" +
 	"\rRenewalResult\x12\x1d\n" +
@@ -540,48 +549,50 @@ var file_internal_pb_controlpb_peer_proto_goTypes = []any{
 	(*OpenInodeReport)(nil),        // 9: kivo.control.OpenInodeReport
 	(*metapb.HistoryPosition)(nil), // 10: kivo.meta.HistoryPosition
 	(*ClientBuild)(nil),            // 11: kivo.control.ClientBuild
-	(*Command)(nil),                // 12: kivo.control.Command
-	(*CandidateRequest)(nil),       // 13: kivo.control.CandidateRequest
-	(*ListSessionsRequest)(nil),    // 14: kivo.control.ListSessionsRequest
-	(*CreateSnapshotRequest)(nil),  // 15: kivo.control.CreateSnapshotRequest
-	(*RegistryRequest)(nil),        // 16: kivo.control.RegistryRequest
-	(*CommandResult)(nil),          // 17: kivo.control.CommandResult
-	(*CandidatePage)(nil),          // 18: kivo.control.CandidatePage
-	(*ListSessionsResponse)(nil),   // 19: kivo.control.ListSessionsResponse
-	(*ListLocksResponse)(nil),      // 20: kivo.control.ListLocksResponse
-	(*SnapshotAttempt)(nil),        // 21: kivo.control.SnapshotAttempt
-	(*AccessRegistry)(nil),         // 22: kivo.control.AccessRegistry
+	(*ClientLoad)(nil),             // 12: kivo.control.ClientLoad
+	(*Command)(nil),                // 13: kivo.control.Command
+	(*CandidateRequest)(nil),       // 14: kivo.control.CandidateRequest
+	(*ListSessionsRequest)(nil),    // 15: kivo.control.ListSessionsRequest
+	(*CreateSnapshotRequest)(nil),  // 16: kivo.control.CreateSnapshotRequest
+	(*RegistryRequest)(nil),        // 17: kivo.control.RegistryRequest
+	(*CommandResult)(nil),          // 18: kivo.control.CommandResult
+	(*CandidatePage)(nil),          // 19: kivo.control.CandidatePage
+	(*ListSessionsResponse)(nil),   // 20: kivo.control.ListSessionsResponse
+	(*ListLocksResponse)(nil),      // 21: kivo.control.ListLocksResponse
+	(*SnapshotAttempt)(nil),        // 22: kivo.control.SnapshotAttempt
+	(*AccessRegistry)(nil),         // 23: kivo.control.AccessRegistry
 }
 var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	9,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
 	10, // 1: kivo.control.Renewal.position:type_name -> kivo.meta.HistoryPosition
 	11, // 2: kivo.control.Renewal.build:type_name -> kivo.control.ClientBuild
-	0,  // 3: kivo.control.RenewalBatch.renewals:type_name -> kivo.control.Renewal
-	10, // 4: kivo.control.RenewalResult.position:type_name -> kivo.meta.HistoryPosition
-	2,  // 5: kivo.control.RenewalBatchResult.results:type_name -> kivo.control.RenewalResult
-	12, // 6: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
-	1,  // 7: kivo.control.ControlPeer.RenewSessions:input_type -> kivo.control.RenewalBatch
-	5,  // 8: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.CollectRequest
-	13, // 9: kivo.control.ControlPeer.ListCandidates:input_type -> kivo.control.CandidateRequest
-	14, // 10: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
-	4,  // 11: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
-	7,  // 12: kivo.control.ControlPeer.GetNodeVersion:input_type -> kivo.control.NodeVersionRequest
-	15, // 13: kivo.control.ControlPeer.AttemptSnapshot:input_type -> kivo.control.CreateSnapshotRequest
-	16, // 14: kivo.control.ControlPeer.GetAccessRegistry:input_type -> kivo.control.RegistryRequest
-	17, // 15: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
-	3,  // 16: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
-	6,  // 17: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
-	18, // 18: kivo.control.ControlPeer.ListCandidates:output_type -> kivo.control.CandidatePage
-	19, // 19: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	20, // 20: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
-	8,  // 21: kivo.control.ControlPeer.GetNodeVersion:output_type -> kivo.control.NodeVersion
-	21, // 22: kivo.control.ControlPeer.AttemptSnapshot:output_type -> kivo.control.SnapshotAttempt
-	22, // 23: kivo.control.ControlPeer.GetAccessRegistry:output_type -> kivo.control.AccessRegistry
-	15, // [15:24] is the sub-list for method output_type
-	6,  // [6:15] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 3: kivo.control.Renewal.load:type_name -> kivo.control.ClientLoad
+	0,  // 4: kivo.control.RenewalBatch.renewals:type_name -> kivo.control.Renewal
+	10, // 5: kivo.control.RenewalResult.position:type_name -> kivo.meta.HistoryPosition
+	2,  // 6: kivo.control.RenewalBatchResult.results:type_name -> kivo.control.RenewalResult
+	13, // 7: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
+	1,  // 8: kivo.control.ControlPeer.RenewSessions:input_type -> kivo.control.RenewalBatch
+	5,  // 9: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.CollectRequest
+	14, // 10: kivo.control.ControlPeer.ListCandidates:input_type -> kivo.control.CandidateRequest
+	15, // 11: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
+	4,  // 12: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
+	7,  // 13: kivo.control.ControlPeer.GetNodeVersion:input_type -> kivo.control.NodeVersionRequest
+	16, // 14: kivo.control.ControlPeer.AttemptSnapshot:input_type -> kivo.control.CreateSnapshotRequest
+	17, // 15: kivo.control.ControlPeer.GetAccessRegistry:input_type -> kivo.control.RegistryRequest
+	18, // 16: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
+	3,  // 17: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
+	6,  // 18: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
+	19, // 19: kivo.control.ControlPeer.ListCandidates:output_type -> kivo.control.CandidatePage
+	20, // 20: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	21, // 21: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
+	8,  // 22: kivo.control.ControlPeer.GetNodeVersion:output_type -> kivo.control.NodeVersion
+	22, // 23: kivo.control.ControlPeer.AttemptSnapshot:output_type -> kivo.control.SnapshotAttempt
+	23, // 24: kivo.control.ControlPeer.GetAccessRegistry:output_type -> kivo.control.AccessRegistry
+	16, // [16:25] is the sub-list for method output_type
+	7,  // [7:16] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_peer_proto_init() }

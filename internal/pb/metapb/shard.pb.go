@@ -2502,6 +2502,7 @@ type Activity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BusySubtrees  []*BusySubtree         `protobuf:"bytes,1,rep,name=busy_subtrees,json=busySubtrees,proto3" json:"busy_subtrees,omitempty"`
 	SlowRequests  []*SlowRequest         `protobuf:"bytes,2,rep,name=slow_requests,json=slowRequests,proto3" json:"slow_requests,omitempty"`
+	ClientDelays  []*ClientDelay         `protobuf:"bytes,50,rep,name=client_delays,json=clientDelays,proto3" json:"client_delays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2546,6 +2547,13 @@ func (x *Activity) GetBusySubtrees() []*BusySubtree {
 func (x *Activity) GetSlowRequests() []*SlowRequest {
 	if x != nil {
 		return x.SlowRequests
+	}
+	return nil
+}
+
+func (x *Activity) GetClientDelays() []*ClientDelay {
+	if x != nil {
+		return x.ClientDelays
 	}
 	return nil
 }
@@ -2609,6 +2617,7 @@ type SlowRequest struct {
 	Path                []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	DurationNanoseconds int64                  `protobuf:"varint,4,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
 	AgeNanoseconds      int64                  `protobuf:"varint,5,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	Shard               uint32                 `protobuf:"varint,50,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2672,6 +2681,91 @@ func (x *SlowRequest) GetDurationNanoseconds() int64 {
 }
 
 func (x *SlowRequest) GetAgeNanoseconds() int64 {
+	if x != nil {
+		return x.AgeNanoseconds
+	}
+	return 0
+}
+
+func (x *SlowRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+// ClientDelay is a recall that a client was slow to answer, or never did.
+type ClientDelay struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Session             uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Shard               uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Path                []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	DurationNanoseconds int64                  `protobuf:"varint,4,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
+	// Since its end.
+	AgeNanoseconds int64 `protobuf:"varint,5,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ClientDelay) Reset() {
+	*x = ClientDelay{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientDelay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientDelay) ProtoMessage() {}
+
+func (x *ClientDelay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientDelay.ProtoReflect.Descriptor instead.
+func (*ClientDelay) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ClientDelay) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ClientDelay) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ClientDelay) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ClientDelay) GetDurationNanoseconds() int64 {
+	if x != nil {
+		return x.DurationNanoseconds
+	}
+	return 0
+}
+
+func (x *ClientDelay) GetAgeNanoseconds() int64 {
 	if x != nil {
 		return x.AgeNanoseconds
 	}
@@ -2866,16 +2960,24 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vrecord_path\x18\x02 \x01(\fR\n" +
 	"recordPath\x12'\n" +
 	"\x0fretention_paths\x18\x03 \x03(\fR\x0eretentionPaths\"\x14\n" +
-	"\x12GetActivityRequest\"\x84\x01\n" +
+	"\x12GetActivityRequest\"\xc1\x01\n" +
 	"\bActivity\x12;\n" +
 	"\rbusy_subtrees\x18\x01 \x03(\v2\x16.kivo.meta.BusySubtreeR\fbusySubtrees\x12;\n" +
-	"\rslow_requests\x18\x02 \x03(\v2\x16.kivo.meta.SlowRequestR\fslowRequests\"R\n" +
+	"\rslow_requests\x18\x02 \x03(\v2\x16.kivo.meta.SlowRequestR\fslowRequests\x12;\n" +
+	"\rclient_delays\x182 \x03(\v2\x16.kivo.meta.ClientDelayR\fclientDelays\"R\n" +
 	"\vBusySubtree\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12/\n" +
-	"\blocation\x18\x02 \x01(\v2\x13.kivo.meta.LocationR\blocation\"\xab\x01\n" +
+	"\blocation\x18\x02 \x01(\v2\x13.kivo.meta.LocationR\blocation\"\xc1\x01\n" +
 	"\vSlowRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x121\n" +
+	"\x14duration_nanoseconds\x18\x04 \x01(\x03R\x13durationNanoseconds\x12'\n" +
+	"\x0fage_nanoseconds\x18\x05 \x01(\x03R\x0eageNanoseconds\x12\x14\n" +
+	"\x05shard\x182 \x01(\rR\x05shard\"\xad\x01\n" +
+	"\vClientDelay\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x121\n" +
 	"\x14duration_nanoseconds\x18\x04 \x01(\x03R\x13durationNanoseconds\x12'\n" +
 	"\x0fage_nanoseconds\x18\x05 \x01(\x03R\x0eageNanoseconds*\x8d\x01\n" +
@@ -2916,7 +3018,7 @@ func file_internal_pb_metapb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(RetentionReason)(0),           // 0: kivo.meta.RetentionReason
 	(Reason)(0),                    // 1: kivo.meta.Reason
@@ -2955,26 +3057,27 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*Activity)(nil),               // 34: kivo.meta.Activity
 	(*BusySubtree)(nil),            // 35: kivo.meta.BusySubtree
 	(*SlowRequest)(nil),            // 36: kivo.meta.SlowRequest
-	(*Operation)(nil),              // 37: kivo.meta.Operation
-	(*AcquireWriteRight)(nil),      // 38: kivo.meta.AcquireWriteRight
-	(*YieldLocks)(nil),             // 39: kivo.meta.YieldLocks
-	(*ConfirmUpload)(nil),          // 40: kivo.meta.ConfirmUpload
-	(*NamespaceCommand)(nil),       // 41: kivo.meta.NamespaceCommand
-	(*SnapshotCommand)(nil),        // 42: kivo.meta.SnapshotCommand
-	(*TenantCommand)(nil),          // 43: kivo.meta.TenantCommand
-	(*NamespaceCommandResult)(nil), // 44: kivo.meta.NamespaceCommandResult
-	(*SnapshotResult)(nil),         // 45: kivo.meta.SnapshotResult
-	(*TenantResult)(nil),           // 46: kivo.meta.TenantResult
-	(*Key)(nil),                    // 47: kivo.meta.Key
-	(*Lookup)(nil),                 // 48: kivo.meta.Lookup
-	(*TenantRowsRequest)(nil),      // 49: kivo.meta.TenantRowsRequest
-	(*ListWriteLeasesRequest)(nil), // 50: kivo.meta.ListWriteLeasesRequest
-	(*TenantRows)(nil),             // 51: kivo.meta.TenantRows
-	(*WriteLeaseListing)(nil),      // 52: kivo.meta.WriteLeaseListing
+	(*ClientDelay)(nil),            // 37: kivo.meta.ClientDelay
+	(*Operation)(nil),              // 38: kivo.meta.Operation
+	(*AcquireWriteRight)(nil),      // 39: kivo.meta.AcquireWriteRight
+	(*YieldLocks)(nil),             // 40: kivo.meta.YieldLocks
+	(*ConfirmUpload)(nil),          // 41: kivo.meta.ConfirmUpload
+	(*NamespaceCommand)(nil),       // 42: kivo.meta.NamespaceCommand
+	(*SnapshotCommand)(nil),        // 43: kivo.meta.SnapshotCommand
+	(*TenantCommand)(nil),          // 44: kivo.meta.TenantCommand
+	(*NamespaceCommandResult)(nil), // 45: kivo.meta.NamespaceCommandResult
+	(*SnapshotResult)(nil),         // 46: kivo.meta.SnapshotResult
+	(*TenantResult)(nil),           // 47: kivo.meta.TenantResult
+	(*Key)(nil),                    // 48: kivo.meta.Key
+	(*Lookup)(nil),                 // 49: kivo.meta.Lookup
+	(*TenantRowsRequest)(nil),      // 50: kivo.meta.TenantRowsRequest
+	(*ListWriteLeasesRequest)(nil), // 51: kivo.meta.ListWriteLeasesRequest
+	(*TenantRows)(nil),             // 52: kivo.meta.TenantRows
+	(*WriteLeaseListing)(nil),      // 53: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.LogEntry.upload_confirmations:type_name -> kivo.meta.UploadConfirmation
-	37, // 1: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
+	38, // 1: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
 	4,  // 2: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
 	8,  // 3: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
 	11, // 4: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
@@ -2982,26 +3085,26 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	13, // 6: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
 	14, // 7: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
 	15, // 8: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
-	38, // 9: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
-	39, // 10: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
-	40, // 11: kivo.meta.UploadConfirmation.upload:type_name -> kivo.meta.ConfirmUpload
-	41, // 12: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	39, // 9: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
+	40, // 10: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
+	41, // 11: kivo.meta.UploadConfirmation.upload:type_name -> kivo.meta.ConfirmUpload
+	42, // 12: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
 	5,  // 13: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
 	5,  // 14: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
 	20, // 15: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	42, // 16: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
-	43, // 17: kivo.meta.Command.tenant:type_name -> kivo.meta.TenantCommand
-	44, // 18: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	45, // 19: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
-	46, // 20: kivo.meta.CommandResult.tenant:type_name -> kivo.meta.TenantResult
+	43, // 16: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
+	44, // 17: kivo.meta.Command.tenant:type_name -> kivo.meta.TenantCommand
+	45, // 18: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	46, // 19: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
+	47, // 20: kivo.meta.CommandResult.tenant:type_name -> kivo.meta.TenantResult
 	4,  // 21: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	47, // 22: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	48, // 23: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	48, // 22: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	49, // 23: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
 	9,  // 24: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
 	0,  // 25: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
 	9,  // 26: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
-	47, // 27: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	47, // 28: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	48, // 27: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	48, // 28: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
 	17, // 29: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
 	18, // 30: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
 	1,  // 31: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
@@ -3015,30 +3118,31 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	29, // 39: kivo.meta.Owner.location:type_name -> kivo.meta.Location
 	35, // 40: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
 	36, // 41: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	29, // 42: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	7,  // 43: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	21, // 44: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	28, // 45: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	24, // 46: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	49, // 47: kivo.meta.Shards.ListTenantRows:input_type -> kivo.meta.TenantRowsRequest
-	30, // 48: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	31, // 49: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	33, // 50: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	50, // 51: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	6,  // 52: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	23, // 53: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	29, // 54: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	27, // 55: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	51, // 56: kivo.meta.Shards.ListTenantRows:output_type -> kivo.meta.TenantRows
-	32, // 57: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	32, // 58: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	34, // 59: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	52, // 60: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	52, // [52:61] is the sub-list for method output_type
-	43, // [43:52] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	37, // 42: kivo.meta.Activity.client_delays:type_name -> kivo.meta.ClientDelay
+	29, // 43: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	7,  // 44: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	21, // 45: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	28, // 46: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	24, // 47: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	50, // 48: kivo.meta.Shards.ListTenantRows:input_type -> kivo.meta.TenantRowsRequest
+	30, // 49: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	31, // 50: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	33, // 51: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	51, // 52: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	6,  // 53: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	23, // 54: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	29, // 55: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	27, // 56: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	52, // 57: kivo.meta.Shards.ListTenantRows:output_type -> kivo.meta.TenantRows
+	32, // 58: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	32, // 59: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	34, // 60: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	53, // 61: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	53, // [53:62] is the sub-list for method output_type
+	44, // [44:53] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -3080,7 +3184,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_shard_proto_rawDesc), len(file_internal_pb_metapb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -83,7 +83,8 @@ func (service *ownershipService) GetActivity(ctx context.Context, _ *metapb.GetA
 	if err := transport.RequireRole(ctx, pki.RoleAdmin); err != nil {
 		return nil, err
 	}
-	host, activity := service.host, &metapb.Activity{}
+	// All ages count from one time, so that those of different nodes can be compared.
+	host, activity, startTime := service.host, &metapb.Activity{}, time.Now()
 	paths := map[volume.InodeID][]byte{0: nil}
 	getPath := func(inode volume.InodeID) []byte {
 		if _, isKnown := paths[inode]; !isKnown {
@@ -103,8 +104,14 @@ func (service *ownershipService) GetActivity(ctx context.Context, _ *metapb.GetA
 		}
 		for _, request := range report.SlowRequests {
 			activity.SlowRequests = append(activity.SlowRequests, &metapb.SlowRequest{
-				Session: uint64(request.Session), Kind: request.Kind, Path: getPath(request.Inode),
-				DurationNanoseconds: int64(request.Duration), AgeNanoseconds: int64(time.Since(request.EndTime)),
+				Session: uint64(request.Session), Kind: request.Kind, Path: getPath(request.Inode), Shard: uint32(replica.ID()),
+				DurationNanoseconds: int64(request.Duration), AgeNanoseconds: int64(startTime.Sub(request.EndTime)),
+			})
+		}
+		for _, delay := range report.ClientDelays {
+			activity.ClientDelays = append(activity.ClientDelays, &metapb.ClientDelay{
+				Session: uint64(delay.Session), Shard: uint32(replica.ID()), Path: getPath(delay.Key.Inode),
+				DurationNanoseconds: int64(delay.EndTime.Sub(delay.StartTime)), AgeNanoseconds: int64(startTime.Sub(delay.EndTime)),
 			})
 		}
 	}

@@ -89,12 +89,14 @@ func (table *Subleases) FindRecalledKeys(isMatch func(volume.Key) bool) []volume
 	return sortKeys(slices.DeleteFunc(slices.Collect(table.recallsByKey.Keys()), func(key volume.Key) bool { return !isMatch(key) }))
 }
 
-// Acknowledge finishes the recall of holder with this ID, if it is outstanding.
-func (table *Subleases) Acknowledge(holder *Holder, id uint64) {
-	if recall := holder.recalls[id]; recall != nil {
+// Acknowledge finishes the recall of holder with this ID, if it is outstanding, and returns it or nil.
+func (table *Subleases) Acknowledge(holder *Holder, id uint64) *Recall {
+	recall := holder.recalls[id]
+	if recall != nil {
 		table.finishRecall(recall)
 		holder.dropFinishedRecalls()
 	}
+	return recall
 }
 
 func (holder *Holder) dropFinishedRecalls() {

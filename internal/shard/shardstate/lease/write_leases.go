@@ -166,11 +166,13 @@ func (table *WriteLeases) Select(isMatch func(*WriteLease) bool) (selected []*Wr
 	return sortLeases(selected)
 }
 
-// Return ends the granted lease of holder with this ID, if there is one.
-func (table *WriteLeases) Return(holder *Holder, id uint64, now time.Time) {
+// Return ends the granted lease of holder with this ID, if there is one, and returns it or nil.
+func (table *WriteLeases) Return(holder *Holder, id uint64, now time.Time) (ended *WriteLease) {
 	if leases := table.byHolder[holder]; leases != nil && leases.byID[id] != nil && leases.byID[id].IsGranted {
-		table.end([]*WriteLease{leases.byID[id]}, now)
+		ended = leases.byID[id]
+		table.end([]*WriteLease{ended}, now)
 	}
+	return ended
 }
 
 // EndIf ends the granted leases that satisfy isObsolete.
