@@ -1,0 +1,52 @@
+# Tenants and quotas
+
+**Problem.** Every certificate could read and change the whole volume, none could be revoked, and one site could fill the stores.
+Requests name inodes by number. So a check must work without a walk, in any shard, and add no trip.
+[Tenants and quotas](../docs/tenants.md) has the rules. The rejected options were reasoned, not built.
+
+## Revocation
+
+| Option | Verdict |
+|---|---|
+| Revocation lists in files | Each node needs a copy by hand, and a lost region misses it. |
+| Revoke a serial number | A renewal, which anyone may have copied too, stays valid. |
+| Put the list into the cluster map | Every client would receive every revocation and tenant. |
+| **An ID that renewals keep, in a registry of the control log** | Chosen. The same entry evicts the sessions, so their locks and leases end by the existing rules. |
+
+A restriction is part of the certificate's URI, which version 3 cannot parse. An extension that old nodes ignore would have granted full access.
+
+## Labels
+
+| Option | Verdict |
+|---|---|
+| Walk from the inode to the root on each request | It crosses shards, and a file can have several parents or none. |
+| Label each inode with its tenant's root | A deletion must clear every label, or a new tenant of that directory revives the old certificates. |
+| **Label each inode with a random ID** | Chosen. A label without a row in the shard counts as none, so a deletion removes one row per shard. |
+| Label a tree in use by allowing renames, and rescan a snapshot until nothing is left | A busy tree may never converge, and the boundary has two modes. |
+| **Label in one pass from the top, while renames and links wait for both of their ends** | Chosen. Nothing can move behind the scan, and new inodes inherit the label. |
+
+The design missed three ways around a check of labels:
+
+- **A client decides its own transaction.** It could commit the entry for a foreign inode although that inode's shard had refused. So the entry's node verifies the inode first.
+- **A client chooses its inode numbers.** It could take one that another tenant is about to use. So ranges are signed for the session.
+- **Chunk servers know no inodes.** Asking the shard would add a trip to every read. So an extent comes with a signed ticket.
+
+## Quotas
+
+| Option | Verdict |
+|---|---|
+| Check each commit against the limit | A buffered write fails after `write` has returned. |
+| Broadcast a flag when a tenant is full | The overshoot is the write rate times the delay, without a bound in a partition. |
+| Log a reservation for each session | The bound is exact, but a first save takes another commit. |
+| **Shares for shards, and an allowance in the leases and replies that a save gets anyway** | Chosen. No trip, and the overshoot is one allowance for each mount and shard. |
+| Count allocated bytes | A store into a mapped hole could exceed the limit, and has no call to fail. So holes count. |
+
+A [create is accepted](accepted-creates.md) before its commit only while the shard's share has 128 inodes left. Otherwise it commits first, and can fail with `EDQUOT`.
+
+**What failed on the way.** The kernel splits an append into several requests, and the mount joins them. The first version refused the last part at the limit,
+and so discarded the earlier parts, which `write` had counted. Now the first part admits the whole append. `regression/operator/tenant_mounts_stay_apart.py` has the case.
+
+## Load per client
+
+Counters for each session in each replica would add work to every request. So clients count their own requests and bytes, and send the rates with their keep-alives.
+Replicas record only the recalls that took 300 ms or more, and `kivo top` matches those with slow requests by shard and time.
