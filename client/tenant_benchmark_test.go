@@ -39,6 +39,39 @@ func runConcurrently(b *testing.B, workerCount, count int, run func(index int) e
 	require.NoError(b, workers.Wait())
 }
 
+// startBenchmarkCluster returns an administrator's client of a new cluster.
+func startBenchmarkCluster(b *testing.B) *client.Client {
+	b.Setenv("KIVO_TEST_LOG", "error")
+	cluster := testcluster.Start(b, testcluster.Options{ShardCount: volume.DefaultShardCount})
+	cluster.WaitUntilHealthy()
+	options := testclient.GetOptions(cluster, cluster.Admin())
+	options.Region = "east"
+	admin, err := client.Connect(b.Context(), options)
+	require.NoError(b, err)
+	return admin
+}
+
+// BenchmarkCreateTenant reports the rate at which a tree of b.N files, with 100 in each directory, is labelled. Run it with -benchtime 200000x.
+func BenchmarkCreateTenant(b *testing.B) {
+	if b.N == 1 {
+		return // The trial run would only repeat the setup.
+	}
+	ctx, admin := b.Context(), startBenchmarkCluster(b)
+	directoryCount := max(b.N/100, 1)
+	require.NoError(b, admin.Mkdir(ctx, "site", 0o777))
+	runConcurrently(b, 32, directoryCount, func(index int) error { return admin.Mkdir(ctx, fmt.Sprint("site/", index), 0o777) })
+	runConcurrently(b, 256, b.N, func(index int) error {
+		return admin.WriteFile(ctx, fmt.Sprint("site/", index%directoryCount, "/", index), nil, 0o666)
+	})
+	b.ResetTimer()
+	tenant, err := admin.CreateTenant(ctx, "site", "site", client.Quota{})
+	b.StopTimer()
+	require.NoError(b, err)
+	require.EqualValues(b, 1+directoryCount+b.N, tenant.UsedFileCount)
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "files/s")
+	require.NoError(b, admin.Close(ctx))
+}
+
 // BenchmarkSavesInSites reports the CPU time and the allocations of three nodes and a client for a save of 10 KiB in one of 1,000
 // directories. Those are plain, or tenants with both limits. Run it with -benchtime 50000x.
 func BenchmarkSavesInSites(b *testing.B) {
@@ -48,14 +81,7 @@ func BenchmarkSavesInSites(b *testing.B) {
 			if b.N == 1 {
 				return // The trial run would only repeat the setup.
 			}
-			b.Setenv("KIVO_TEST_LOG", "error")
-			cluster := testcluster.Start(b, testcluster.Options{ShardCount: volume.DefaultShardCount})
-			cluster.WaitUntilHealthy()
-			options := testclient.GetOptions(cluster, cluster.Admin())
-			options.Region = "east"
-			ctx := b.Context()
-			admin, err := client.Connect(ctx, options)
-			require.NoError(b, err)
+			ctx, admin := b.Context(), startBenchmarkCluster(b)
 			runConcurrently(b, 32, siteCount, func(site int) error {
 				name := fmt.Sprint("site-", site)
 				err := admin.Mkdir(ctx, name, 0o777)

@@ -133,11 +133,12 @@ func (m *mutation) estimateGrowth(operation *metapb.NamespaceOperation) growth {
 	return added
 }
 
-// estimateNewInode counts no inode if the name exists, so that the operation fails or binds as it does without a quota.
+// estimateNewInode counts no inode at the ceiling if the name exists, so that the operation fails or binds as it does without a quota.
 func (m *mutation) estimateNewInode(directory uint64, name []byte) growth {
 	attributes, _ := GetAttributes(m.store, volume.InodeID(directory))
 	added := growth{label: attributes.GetTenant()}
-	if m.Tenants.GetRow(added.label).GetSettings().GetInodes() != nil && loadEntry(m.store, volume.InodeID(directory), string(name)).Inode == 0 {
+	row := m.Tenants.GetRow(added.label)
+	if share := row.GetSettings().GetInodes(); share != nil && (row.InodeCount < share.Ceiling || loadEntry(m.store, volume.InodeID(directory), string(name)).Inode == 0) {
 		added.inodeCount = 1
 	}
 	return added
