@@ -1281,8 +1281,11 @@ type WriterUpdate struct {
 	IsAppendOnly bool `protobuf:"varint,6,opt,name=is_append_only,json=isAppendOnly,proto3" json:"is_append_only,omitempty"`
 	// Writer.exclusive_token of the stored entry.
 	ExclusiveToken uint64 `protobuf:"varint,7,opt,name=exclusive_token,json=exclusiveToken,proto3" json:"exclusive_token,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Sets InodeRecord.sole_writer, with id as its token. It fails with ECANCELED if another session has pinned a later lease.
+	// deregisters with that id clears it. Ignored before cluster version 4.
+	ExcludesOtherSessions bool `protobuf:"varint,8,opt,name=excludes_other_sessions,json=excludesOtherSessions,proto3" json:"excludes_other_sessions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WriterUpdate) Reset() {
@@ -1362,6 +1365,13 @@ func (x *WriterUpdate) GetExclusiveToken() uint64 {
 		return x.ExclusiveToken
 	}
 	return 0
+}
+
+func (x *WriterUpdate) GetExcludesOtherSessions() bool {
+	if x != nil {
+		return x.ExcludesOtherSessions
+	}
+	return false
 }
 
 // Writer is a client that may have accepted changes of a file which it has not committed.
@@ -3689,6 +3699,8 @@ type InodeRecord struct {
 	ReplacementToken uint64 `protobuf:"varint,23,opt,name=replacement_token,json=replacementToken,proto3" json:"replacement_token,omitempty"`
 	// Create.continues_name. Needs cluster version 4.
 	ContinuesName bool `protobuf:"varint,24,opt,name=continues_name,json=continuesName,proto3" json:"continues_name,omitempty"`
+	// A client that reads its unsaved appends. Until its session is fenced, the other sessions' changes of the content and pins are blocked.
+	SoleWriter *LastWrite `protobuf:"bytes,25,opt,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`
 	// The epoch in which the shard stored this row, or 0 if it kept no snapshot then.
 	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The bytes that TenantRow.byte_count includes for this inode.
@@ -3865,6 +3877,13 @@ func (x *InodeRecord) GetContinuesName() bool {
 		return x.ContinuesName
 	}
 	return false
+}
+
+func (x *InodeRecord) GetSoleWriter() *LastWrite {
+	if x != nil {
+		return x.SoleWriter
+	}
+	return nil
 }
 
 func (x *InodeRecord) GetEpoch() uint64 {
@@ -4653,7 +4672,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fence\x122\n" +
 	"\vlost_create\x18\x10 \x01(\v2\x11.kivo.meta.CreateR\n" +
 	"lostCreateB\x10\n" +
-	"\x0e_truncate_size\"\x97\x02\n" +
+	"\x0e_truncate_size\"\xcf\x02\n" +
 	"\fWriterUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0fhas_lost_writes\x18\x02 \x01(\bR\rhasLostWrites\x12 \n" +
@@ -4661,7 +4680,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x10registered_token\x18\x04 \x01(\x04R\x0fregisteredToken\x123\n" +
 	"\x15requires_completeness\x18\x05 \x01(\bR\x14requiresCompleteness\x12$\n" +
 	"\x0eis_append_only\x18\x06 \x01(\bR\fisAppendOnly\x12'\n" +
-	"\x0fexclusive_token\x18\a \x01(\x04R\x0eexclusiveToken\"\x97\x01\n" +
+	"\x0fexclusive_token\x18\a \x01(\x04R\x0eexclusiveToken\x126\n" +
+	"\x17excludes_other_sessions\x18\b \x01(\bR\x15excludesOtherSessions\"\x97\x01\n" +
 	"\x06Writer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -4855,7 +4875,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\x8e\a\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xc5\a\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -4885,7 +4905,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"nextParent\x12+\n" +
 	"\awriters\x18\x16 \x03(\v2\x11.kivo.meta.WriterR\awriters\x12+\n" +
 	"\x11replacement_token\x18\x17 \x01(\x04R\x10replacementToken\x12%\n" +
-	"\x0econtinues_name\x18\x18 \x01(\bR\rcontinuesName\x12\x14\n" +
+	"\x0econtinues_name\x18\x18 \x01(\bR\rcontinuesName\x125\n" +
+	"\vsole_writer\x18\x19 \x01(\v2\x14.kivo.meta.LastWriteR\n" +
+	"soleWriter\x12\x14\n" +
 	"\x05epoch\x18( \x01(\x04R\x05epoch\x12!\n" +
 	"\fcharged_size\x182 \x01(\x04R\vchargedSize\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
@@ -5117,29 +5139,30 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	56, // 70: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
 	56, // 71: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
 	15, // 72: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	5,  // 73: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	37, // 74: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	47, // 75: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	37, // 76: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	15, // 77: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	7,  // 78: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 79: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	23, // 80: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	5,  // 81: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	49, // 82: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	49, // 83: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
-	51, // 84: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
-	3,  // 85: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
-	25, // 86: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
-	53, // 87: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	25, // 88: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	33, // 89: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	32, // 90: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	90, // [90:91] is the sub-list for method output_type
-	89, // [89:90] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	56, // 73: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
+	5,  // 74: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	37, // 75: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	47, // 76: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	37, // 77: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	15, // 78: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	7,  // 79: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 80: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	23, // 81: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	5,  // 82: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	49, // 83: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	49, // 84: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	51, // 85: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	3,  // 86: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
+	25, // 87: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	53, // 88: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	25, // 89: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	33, // 90: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	32, // 91: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	91, // [91:92] is the sub-list for method output_type
+	90, // [90:91] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }

@@ -379,6 +379,7 @@ func (m *WriterUpdate) CloneVT() *WriterUpdate {
 	r.RequiresCompleteness = m.RequiresCompleteness
 	r.IsAppendOnly = m.IsAppendOnly
 	r.ExclusiveToken = m.ExclusiveToken
+	r.ExcludesOtherSessions = m.ExcludesOtherSessions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1202,6 +1203,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.NextParent = m.NextParent
 	r.ReplacementToken = m.ReplacementToken
 	r.ContinuesName = m.ContinuesName
+	r.SoleWriter = m.SoleWriter.CloneVT()
 	r.Epoch = m.Epoch
 	r.ChargedSize = m.ChargedSize
 	if rhs := m.Layers; rhs != nil {
@@ -2452,6 +2454,16 @@ func (m *WriterUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExcludesOtherSessions {
+		i--
+		if m.ExcludesOtherSessions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ExclusiveToken != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExclusiveToken))
@@ -4731,6 +4743,18 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.SoleWriter != nil {
+		size, err := m.SoleWriter.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.ContinuesName {
 		i--
 		if m.ContinuesName {
@@ -5992,6 +6016,9 @@ func (m *WriterUpdate) SizeVT() (n int) {
 	if m.ExclusiveToken != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExclusiveToken))
 	}
+	if m.ExcludesOtherSessions {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6899,6 +6926,10 @@ func (m *InodeRecord) SizeVT() (n int) {
 	}
 	if m.ContinuesName {
 		n += 3
+	}
+	if m.SoleWriter != nil {
+		l = m.SoleWriter.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
@@ -9599,6 +9630,26 @@ func (m *WriterUpdate) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesOtherSessions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesOtherSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15575,6 +15626,42 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ContinuesName = bool(v != 0)
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoleWriter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SoleWriter == nil {
+				m.SoleWriter = &LastWrite{}
+			}
+			if err := m.SoleWriter.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
