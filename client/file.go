@@ -99,7 +99,7 @@ func (file *File) ReadAt(buffer []byte, offset int64) (count int, err error) {
 }
 
 func (file *File) readCurrent(buffer []byte, offset int64) (int, error) {
-	return file.handle.ReadLatestAt(file.ctx, buffer, offset)
+	return file.handle.read(file.ctx, buffer, offset, file.handle.inodes.newCurrentQuery(file.handle.descriptor.ID()), true)
 }
 
 // Write implements [io.Writer]. The data is durable after Sync or Close.

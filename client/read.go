@@ -25,15 +25,17 @@ var errVersionChanged = errors.New("the file kept changing during the read")
 func (handle *Handle) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	query := handle.inodes.newCurrentQuery(handle.descriptor.ID())
 	query.AcceptsRecalled = true
-	return handle.read(ctx, buffer, offset, query)
+	return handle.read(ctx, buffer, offset, query, true)
 }
 
-// ReadLatestAt is ReadAt that never reads the previous version, for data that the observer caches.
+// ReadLatestAt is ReadAt that never reads the previous version, or appends before their commit, for data that the observer caches.
 func (handle *Handle) ReadLatestAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	return handle.read(ctx, buffer, offset, handle.inodes.newCurrentQuery(handle.descriptor.ID()))
+	return handle.read(ctx, buffer, offset, handle.inodes.newCurrentQuery(handle.descriptor.ID()), false)
 }
 
-func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, query metareader.Query) (count int, err error) {
+func (handle *Handle) read(
+	ctx context.Context, buffer []byte, offset int64, query metareader.Query, mayPredict bool,
+) (count int, err error) {
 	switch {
 	case handle.isReleased.Load() || handle.flags&syscall.O_ACCMODE == syscall.O_WRONLY:
 		return 0, syscall.EBADF
@@ -48,6 +50,7 @@ func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, que
 		var attempted readAttempt
 		err = handle.inodes.retryChunkCall(func() (err error) {
 			attempted = readAttempt{handle: handle, query: query, gather: handle.inodes.data.NewGather(), isLast: attempt == maxAttemptCount-1}
+			attempted.mayPredict = mayPredict
 			count, err = attempted.run(ctx, buffer, uint64(offset))
 			return err
 		})
@@ -63,6 +66,9 @@ func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, que
 	// The check comes last, because the read may have outlived the session that held a lock.
 	if err := handle.inodes.CheckReadable(handle.Inode()); err != nil {
 		return 0, err
+	}
+	if err := handle.descriptor.CheckRead(); err != nil {
+		return 0, convertError(err)
 	}
 	return count, convertError(err)
 }
@@ -87,6 +93,8 @@ type readAttempt struct {
 	base    *metapb.Attributes
 	// isLast admits several versions, so that a reader of a fragmented file finishes despite a steady writer.
 	isLast bool
+	// mayPredict admits appends before their commit.
+	mayPredict bool
 }
 
 func (attempt *readAttempt) run(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {

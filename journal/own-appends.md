@@ -81,11 +81,28 @@ A late append gets three submissions. It is lost, with an error, if the follower
 
 ### Withdrawn
 
-Version 3 keeps such an append, so the gain cost data. The design is in `own-appends-fence.patch`, which applies to the commit that adds that file.
-An append and its read take a commit again. `TestLateAppendSurvivesAStalledFollower` guards the late append.
+Version 3 keeps such an append, so the gain cost data. `TestLateAppendSurvivesAStalledFollower` guards the late append.
 
 | Repair (by reasoning) | Why not |
 |---|---|
 | Let late appends pass the fence | It brings back [the failed reads of a healthy follower](bug-late-append.md). A predicted read also asks no shard, so a new open would miss a late append whose `close` has returned. |
 | Repeat the refused append until the follower's session ends | A mount of version 3 repeats nothing. |
-| Block the late append in the shard, and let its replica recall the lease | Not built. It is the remaining candidate: the follower's commits must pass the blocked one, and the end of its session must wake it. |
+| Block the late append in the shard, and let its replica recall the lease | The third design. |
+
+## Third design: a sole writer
+
+The client's part is that of the second design. The fence no longer refuses anything: the inode names a *sole writer*, and apply blocks the other sessions' changes of the content.
+Every replica sees the blocked entry, so the one that granted the follower's lease recalls it. That also serves a mount of version 3.
+
+The second design had one more fault. If the follower's own lease expired and another mount appended first, the follower's readers got `EIO`, where version 3 had given them none.
+
+| Which changes are blocked (compared by reasoning) | Outcome |
+|---|---|
+| Only those under earlier leases | Other appenders go on 3 s after the follower is cut off. Its readers then fail, although its session lives and nothing is lost. |
+| **All, until the follower withdraws or its session ends** | Chosen. An offset that was read never moves. The other appenders of that one file wait about 10 s for a dead follower, as for a dead lock holder. |
+
+Two rules avoid cycles of waits. A blocked change gets no position in the inode's queue, which the follower's commits could not pass.
+And another mount's pin is blocked too: its fence would refuse the follower's appends, while its own write-back waited for them.
+A blocked operation is repeated every 200 ms, so a withdrawal repeats it at once.
+
+MEASUREMENTS

@@ -203,6 +203,7 @@ func (replica *Replica) updateWriteLeases(entry *appliedEntry) {
 	replica.observeLockRequest(entry)
 	replica.processTransfers(entry)
 	replica.observeForeignNames(entry)
+	replica.observeSoleWriter(entry)
 }
 
 // advanceWriteLeases continues the requests that waited for the log, the region lease or another region.

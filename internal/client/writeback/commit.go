@@ -40,6 +40,7 @@ type commit struct {
 	isAtomic bool
 	// appliedIndex is the log index at which the Write last applied, or 0.
 	appliedIndex uint64
+	placement    appendPlacement
 	// fencedCount counts the submissions that the shard has refused for an expired lease.
 	fencedCount int
 	// abandonedSequence is the last submission with a chunk whose stores are unavailable, to recovery too.
@@ -137,6 +138,7 @@ func (file *File) finishLocked(finished *commit, err error) {
 	file.committedIndex = max(file.committedIndex, finished.appliedIndex)
 	file.table.space.recordOutcome(err)
 	file.table.releaseCharge(finished)
+	file.recordAppendsLocked(finished, err)
 	file.endUnsealedLocked(finished)
 	finished.create.finishLocked(err)
 	finished.cancelUploads()

@@ -23,6 +23,8 @@ type Descriptor struct {
 	// changeCount counts the descriptor's own buffered changes. savedCount is a result of getChangeCount whose changes are durable.
 	changeCount, savedCount atomic.Uint64
 	isWriter, isAccepted    bool
+	// hasReadMovedAppends is never cleared; see CheckRead.
+	hasReadMovedAppends atomic.Bool
 	// hasAddedBytes is File.hasAddedBytes for its own changes. File.mu guards it.
 	hasAddedBytes bool
 }

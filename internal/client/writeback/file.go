@@ -51,6 +51,7 @@ type File struct {
 	// hasAddedBytes is set by the first change that may add bytes to an empty file.
 	hasAddedBytes bool
 	quota         fileQuota
+	appends       appendTracker
 }
 
 // change describes one call that modifies a File.

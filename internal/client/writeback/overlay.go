@@ -12,8 +12,8 @@ import (
 // Overlay is what a client must add to the committed state of an inode to see its own changes.
 //
 // It is taken before that state is fetched. The state may then include some of the changes
-// already, which is harmless because they are idempotent. Appends are never overlaid: apply chooses their
-// offset, and the late append of a client whose lease has expired can precede them under any lease.
+// already, which is harmless because they are idempotent. Apply chooses the offset of
+// an append, so only [Descriptor.PredictAppends] overlays those.
 type Overlay struct {
 	writebuffer.Summary
 	// MinimumIndex is the log index that the committed state must reflect.

@@ -28,7 +28,13 @@ const (
 	pinRecallTimeout = 2 * volume.LeaseTerm
 )
 
-// pinFence is the entry of one lease in metapb.InodeRecord.Writers.
+// fenceKey identifies the entry of lease in metapb.InodeRecord.Writers, or with isSoleWriter that in its SoleWriter.
+type fenceKey struct {
+	lease        *writelease.Lease
+	isSoleWriter bool
+}
+
+// pinFence is the state of such an entry.
 type pinFence struct {
 	// stored is closed once err has the outcome of the commit of the entry. removed is closed once the entry is gone.
 	stored, removed chan struct{}
@@ -71,7 +77,7 @@ func (table *Table) acquireFencedLease(ctx context.Context, inode volume.InodeID
 			return nil, err
 		}
 		// Stores under a lease that has expired during the commit of its fence could be lost.
-		if err = table.waitForFence(ctx, lease); err == nil && (!lease.IsExpired() || attempt == maxPinAttemptCount) {
+		if err = table.waitForFence(ctx, fenceKey{lease: lease}); err == nil && (!lease.IsExpired() || attempt == maxPinAttemptCount) {
 			return lease, nil
 		}
 		lease.Release()
@@ -81,37 +87,40 @@ func (table *Table) acquireFencedLease(ctx context.Context, inode volume.InodeID
 	}
 }
 
-func (table *Table) waitForFence(ctx context.Context, lease *writelease.Lease) error {
-	if lease.IsFirst() {
+func (table *Table) waitForFence(ctx context.Context, key fenceKey) error {
+	if key.lease.IsFirst() && !key.isSoleWriter {
 		return nil
 	}
 	table.mu.Lock()
-	fence := table.fences[lease]
+	fence := table.fences[key]
 	if fence == nil {
 		fence = &pinFence{stored: make(chan struct{}), removed: make(chan struct{})}
-		table.fences[lease] = fence
-		table.goroutines.Go(func() { table.runFence(lease, fence) })
+		table.fences[key] = fence
+		table.goroutines.Go(func() { table.runFence(key, fence) })
 	}
 	table.mu.Unlock()
 	select {
 	case <-fence.stored:
-		return cmp.Or(fence.err, lease.Session().Err())
+		return cmp.Or(fence.err, key.lease.Session().Err())
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-// runFence stores the entry of lease, and removes it after the lease's last use, which follows its last write-back.
-func (table *Table) runFence(lease *writelease.Lease, fence *pinFence) {
+// runFence stores the entry of key, and removes it after the lease's last use, which follows its last commit or write-back.
+func (table *Table) runFence(key fenceKey, fence *pinFence) {
 	defer func() {
 		table.mu.Lock()
 		defer table.mu.Unlock()
-		delete(table.fences, lease)
+		delete(table.fences, key)
 		close(fence.removed)
 	}()
+	lease, token := key.lease, key.lease.Token()
 	// Under cluster version 3 an entry also keeps the file from gaining a name. IsAppendOnly limits that to names that exist.
-	token := lease.Token()
 	entry := &metapb.WriterUpdate{Id: token, RegisteredToken: token, ExclusiveToken: token, IsAppendOnly: true}
+	if key.isSoleWriter {
+		entry = &metapb.WriterUpdate{Id: token, ExcludesOtherSessions: true}
+	}
 	if fence.err = table.updateWriter(lease.Session(), lease.Inode(), entry); fence.err != nil {
 		table.config.Leases.Return(lease.Inode()) // A later pin tries again under the next lease.
 	}
@@ -145,18 +154,18 @@ func (table *Table) RemoveFences(ctx context.Context) {
 	table.mu.RLock()
 	fences := maps.Clone(table.fences)
 	table.mu.RUnlock()
-	for lease := range fences {
-		table.config.Leases.Return(lease.Inode())
+	for key := range fences {
+		table.config.Leases.Return(key.lease.Inode())
 	}
-	for lease, fence := range fences {
+	for key, fence := range fences {
 		select {
-		case <-lease.Ended():
+		case <-key.lease.Ended():
 		default:
 			continue
 		}
 		select {
 		case <-fence.removed:
-		case <-lease.Session().Context().Done():
+		case <-key.lease.Session().Context().Done():
 		case <-ctx.Done():
 		}
 	}

@@ -136,7 +136,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	case err != nil:
 		file.queue.Answer(answered, err)
 	default:
-		answered.appliedIndex = result.GetIndex()
+		answered.appliedIndex, answered.placement.appliedOffset = result.GetIndex(), result.GetNamespace().GetAppendOffset()
 		file.queue.Answer(answered, nil)
 	}
 	file.advanceLocked()

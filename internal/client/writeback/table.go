@@ -86,7 +86,7 @@ type Table struct {
 	dirtyFiles map[*File]struct{}
 	// unsyncedLosses has the last loss of each file, until a Descriptor.Sync has reported it. It outlives the File.
 	unsyncedLosses map[volume.InodeID]*loss
-	fences         map[*writelease.Lease]*pinFence
+	fences         map[fenceKey]*pinFence
 }
 
 // NewTable returns an empty table.
@@ -100,7 +100,7 @@ func NewTable(config Config) *Table {
 		files:          make(map[volume.InodeID]*File),
 		dirtyFiles:     make(map[*File]struct{}),
 		unsyncedLosses: make(map[volume.InodeID]*loss),
-		fences:         make(map[*writelease.Lease]*pinFence),
+		fences:         make(map[fenceKey]*pinFence),
 		lostCreates:    newLostCreates(),
 		closed:         make(chan struct{}),
 	}

@@ -40,6 +40,8 @@ type Outcome struct {
 	Transfers []Transfer
 	// HasSavedFile is set if the entry has changed an unsaved file, which its retainers hold from now on.
 	HasSavedFile bool
+	// ExcludedInode is not 0 if the sole writer of that inode has blocked a change.
+	ExcludedInode volume.InodeID
 	// Created lists the new inodes.
 	Created    []*metapb.Attributes
 	LockEvents []LockEvent
@@ -169,7 +171,8 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 		context.QueuesIfBlocked, context.AcceptanceIndex = apply.entry.QueuesIfBlocked, operation.AcceptanceIndex
 		context.MayUndoRemoval, context.IsNameLost = apply.mayUndoRemoval(operation), apply.lostNames.hasName(kind.Namespace.GetWrite().GetCreate())
 		var isBlocked bool
-		if result.Namespace, isBlocked = namespace.Apply(context, apply.store, kind.Namespace); isBlocked {
+		result.Namespace, isBlocked = namespace.Apply(context, apply.store, kind.Namespace)
+		if apply.ExcludedInode = context.ExcludedInode; isBlocked {
 			return Blocked
 		}
 		apply.addLostName(kind.Namespace.GetWrite(), result.Namespace)

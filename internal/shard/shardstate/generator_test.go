@@ -313,7 +313,7 @@ func (g *generator) newWriterUpdate() *metapb.WriterUpdate {
 	return &metapb.WriterUpdate{
 		Id: pickRarely(g, 10, g.Uint64N(40), 1+g.session%4), RegisteredToken: pickRarely(g, 3, 0, volume.GetFirstWriteToken(g.index)),
 		Deregisters: g.IntN(2) == 0, HasLostWrites: g.IntN(6) == 0, RequiresCompleteness: g.IntN(6) == 0, IsAppendOnly: g.IntN(3) == 0,
-		ExclusiveToken: pickRarely(g, 3, volume.GetFirstWriteToken(g.index), 0),
+		ExclusiveToken: pickRarely(g, 3, volume.GetFirstWriteToken(g.index), 0), ExcludesOtherSessions: g.IntN(20) == 0,
 	}
 }
 

@@ -56,6 +56,8 @@ type Context struct {
 	MayUndoRemoval  bool
 	// IsNameLost is set if the name of the operation's create is recorded as lost; see Write.lost_create.
 	IsNameLost bool
+	// ExcludedInode is set by Apply if the sole writer of that inode has blocked a change.
+	ExcludedInode volume.InodeID
 	// QueuesIfBlocked makes a blocked operation a waiter.
 	QueuesIfBlocked bool
 	// IsFenced reports whether the shard refuses all further operations of a session.
@@ -107,7 +109,7 @@ func Apply(ctx *Context, store kv.Writer, operation *metapb.NamespaceOperation) 
 	if isBlocked = result.Errno == uint32(errBlocked); isBlocked {
 		result = nil
 	}
-	if isQueued := isBlocked && ctx.QueuesIfBlocked && !m.isAwaitingCeiling; isQueued || m.checker.waiter != nil {
+	if isQueued := isBlocked && ctx.QueuesIfBlocked && !m.isAwaitingCeiling && ctx.ExcludedInode == 0; isQueued || m.checker.waiter != nil {
 		m.updateWaiter(isQueued, getWaitClass(operation))
 	}
 	m.saveUsage()

@@ -33,6 +33,9 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 		result.Inode = uint64(file.id())
 		return 0
 	}
+	if errno := m.checkSoleWriter(file, write); errno != 0 {
+		return errno
+	}
 	claims := []claim{newExclusiveClaim(volume.InodeKey(file.id()))}
 	if posix.IsDirectory(file.fileType()) && write.Attributes != nil && setsTimes(write.Attributes) {
 		claims = append(claims, newExclusiveClaim(volume.ListingKey(file.id())))

@@ -71,9 +71,7 @@ func needsLease(write *metapb.Write) bool {
 // That session relies on being the only writer: it writes back whole mapped pages, which would undo the change.
 func (m *mutation) checkFence(file *inodeRecord, write *metapb.Write) syscall.Errno {
 	fence := write.Fence
-	if fence != nil && changesContent(write) && slices.ContainsFunc(file.Writers, func(writer *metapb.Writer) bool {
-		return writer.ExclusiveToken > fence.Token && writer.Session != uint64(m.Session) && !m.isWriterFenced(writer)
-	}) {
+	if fence != nil && changesContent(write) && m.hasLaterPin(file, fence.Token) {
 		return syscall.ECANCELED
 	}
 	isLater := func(last *metapb.LastWrite) bool { return m.getOtherSessionToken(last) > fence.Token }
@@ -81,6 +79,17 @@ func (m *mutation) checkFence(file *inodeRecord, write *metapb.Write) syscall.Er
 		return syscall.ECANCELED
 	}
 	return 0
+}
+
+// hasLaterPin reports whether another session has pinned a lease of file that follows token.
+func (m *mutation) hasLaterPin(file *inodeRecord, token uint64) bool {
+	return slices.ContainsFunc(file.Writers, func(writer *metapb.Writer) bool {
+		return writer.ExclusiveToken > token && m.isOtherLiveSession(writer.Session)
+	})
+}
+
+func (m *mutation) isOtherLiveSession(session uint64) bool {
+	return session != uint64(m.Session) && !m.IsFenced(volume.SessionID(session))
 }
 
 // getOtherSessionToken returns the highest token in last, which may be nil, of a session other than the mutation's.

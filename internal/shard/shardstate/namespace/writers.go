@@ -44,6 +44,9 @@ func (m *mutation) applyWriterUpdate(file *inodeRecord, update *metapb.WriterUpd
 		result.WriterSessions = file.listWriterSessions()
 		return syscall.EIO
 	}
+	if errno := m.updateSoleWriter(file, update); errno != 0 {
+		return errno
+	}
 	m.updateWriters(file, update)
 	m.saveInode(file)
 	return 0

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// followDuration exceeds a lease term, so that another actor's late append can land beside a follower.
+	// followDuration exceeds the time after which the only appender of a file predicts its offsets.
 	followDuration = 6 * time.Second
 	followInterval = 100 * time.Millisecond
 	// otherAppendPeriod is the least time between two appends beside a follower.
@@ -44,8 +44,8 @@ func newFollowWorkload(ctx context.Context, run *scenario, creator *client.Clien
 	return created, creator.WriteFile(ctx, log.path, nil, 0o644)
 }
 
-// follow appends and reads records until endTime. A record counts as saved only after the close,
-// so the appends end with it, and all reads count as one that ends after it.
+// follow appends and reads records until endTime. Other clients cannot read unsaved records,
+// so the appends end with the close, and all reads count as one that ends after it.
 func (log logFile) follow(ctx context.Context, caller *actor, endTime time.Duration) error {
 	reader, err := caller.OpenFile(ctx, log.path, os.O_RDONLY, 0)
 	if err != nil {
@@ -91,9 +91,13 @@ func (caller *actor) appendAndRead(writer, reader *client.File, content *bytes.B
 	if _, err := writer.Write(encoded); err != nil {
 		return err
 	}
+	startTime := virtual.GetElapsed()
 	data, err := io.ReadAll(reader)
 	if err != nil {
 		return err
+	}
+	if virtual.GetElapsed()-startTime < time.Millisecond {
+		caller.run.outcome.Counts["predicted read"]++
 	}
 	content.Write(data)
 	if !bytes.Contains(data, encoded) {
