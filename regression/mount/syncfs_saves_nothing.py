@@ -15,7 +15,7 @@ from extra_mount import ExtraMount
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster, ExtraMount(cluster) as mount:
         syncfs = ctypes.CDLL(None).syncfs
-        descriptor = os.open(mount.path / "file", os.O_WRONLY | os.O_CREAT)
+        descriptor = os.open(mount.path / "file", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
         os.write(descriptor, b"data")
         if is_control:
             os.fsync(descriptor)
