@@ -38,6 +38,9 @@ func reservePort(t *testing.T) int {
 
 // StartSeaweedFS runs an S3 server on loopback until the test ends, and returns once it stores objects.
 func StartSeaweedFS(t *testing.T) objectstore.S3Options {
+	if testing.Short() {
+		t.Skip("an S3 server does not run with -short")
+	}
 	executable, directory := devtest.RequireTool(t, "weed"), t.TempDir()
 	s3Port := reservePort(t)
 	options := objectstore.S3Options{Endpoint: fmt.Sprint("http://127.0.0.1:", s3Port), AccessKeyID: "test", SecretAccessKey: "test-secret"}
@@ -62,7 +65,10 @@ func StartSeaweedFS(t *testing.T) objectstore.S3Options {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		_ = command.Process.Kill() // It may have exited.
-		t.Logf("weed has ended: %v", <-exited)
+		if err := <-exited; t.Failed() {
+			output, _ := os.ReadFile(log.Name())
+			t.Logf("weed has ended with %v:\n%s", err, output)
+		}
 	})
 	client, err := minio.New(net.JoinHostPort("127.0.0.1", fmt.Sprint(s3Port)), &minio.Options{
 		Creds: credentials.NewStaticV4(options.AccessKeyID, options.SecretAccessKey, ""), MaxRetries: 1,
@@ -76,10 +82,7 @@ func StartSeaweedFS(t *testing.T) objectstore.S3Options {
 		if exists, _ := client.BucketExists(t.Context(), Bucket); exists && store.Write(t.Context(), "ready", make([]byte, 1<<20)) == nil {
 			return options
 		}
-		if command.Process.Signal(syscall.Signal(0)) != nil {
-			output, _ := os.ReadFile(log.Name())
-			require.FailNow(t, "weed has exited", "%s", output)
-		}
+		require.NoError(t, command.Process.Signal(syscall.Signal(0)), "weed has exited")
 		time.Sleep(startPollInterval)
 	}
 }
