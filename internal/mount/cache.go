@@ -51,6 +51,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		metrics:           metrics,
 		ownUID:            uint32(os.Geteuid()),
 		readScheduling:    threadinfo.ReadSchedulingState,
+		readSystemCall:    threadinfo.ReadSystemCall,
 		hasLeftFileSystem: threadinfo.HasLeftFileSystem,
 		getPath:           func(client.Inode) string { return "" },
 		recalls:           recallLog{seed: maphash.MakeSeed()},

@@ -43,6 +43,7 @@ type cacheCore struct {
 	root           atomic.Uint64
 	ownUID         uint32
 	readScheduling func(threadID uint32) threadinfo.SchedulingState
+	readSystemCall func(threadID uint32) threadinfo.SystemCall
 	// hasLeftFileSystem is [threadinfo.HasLeftFileSystem].
 	hasLeftFileSystem func(threadID uint32) bool
 	// getPath returns the path of a node from the root of the mount, or "".

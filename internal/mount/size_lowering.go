@@ -117,8 +117,8 @@ func (node *node) yieldToAllocation(pages content.Range, end uint64, deadline *t
 // waitForExtension returns when no caller raises the size beyond end while the pages of the fill are cached.
 //
 // A direct write drops the pages that it overlaps, before its request and after its reply, and holds the inode's lock meanwhile.
-// So the lock's holder may wait for the fill. For a readahead it then reports false. A single page can be answered,
-// once the caller of the extension sleeps and no other fill blocks it: it has finished, or drops this page before it raises the size.
+// So the lock's holder may wait for the fill. For a readahead it then reports false. For a single page it waits until the caller
+// of the extension sleeps and no other fill blocks it: that has finished, or waits for this page; see [cacheCore.mayRaiseDuringRead].
 func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, pages content.Range, end uint64) bool {
 	pending := node.content.GetExtensionBeyond(end)
 	if pending == nil {
@@ -141,13 +141,29 @@ func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, p
 			return !isPending
 		}
 		isAnswered, caller := pending.IsAnswered.Load(), cache.readScheduling(pending.ThreadID)
-		if !isAnswered || caller.IsRunnable || isBlockedElsewhere {
+		switch {
+		case !isAnswered || caller.IsRunnable || isBlockedElsewhere:
 			activeTime = time.Now()
-		} else if !caller.IsHidden && pages.Overlaps(written) || time.Since(activeTime) > replySlack {
-			break
+		case !caller.IsHidden && pages.Overlaps(written):
+			return !cache.mayRaiseDuringRead(caller, target.ThreadID)
+		case time.Since(activeTime) > replySlack:
+			return true
 		}
 	}
 	return true
+}
+
+// mayRaiseDuringRead reports whether the reply to a fill would let a sleeping writer raise the size while readerID copies the padding.
+// The reply wakes both. The writer drops the page first, but that does not wait for the reader's reference, and needs no request.
+//
+// Linux 6.12 drops no page after a direct write, and later kernels count as doing so from 6.16. A page fault,
+// or a call that may be one, is answered: a mapping shows the padding anyway, and an error would be SIGBUS.
+func (cache *cacheCore) mayRaiseDuringRead(writer threadinfo.SchedulingState, readerID uint32) bool {
+	if !writer.IsUninterruptible || writesBackCopies() {
+		return false
+	}
+	call := cache.readSystemCall(readerID)
+	return call.IsKnown && call.MayBeRead()
 }
 
 // lowerSize tries once to admit a fill that ends at end. It returns [supervisor.ErrLargerSize] if another attempt may succeed.

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/mount/content"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // The kernel ignores a lowering until a FALLOCATE is answered. If each waited for the other, the fill would time out and serve its padding.
@@ -86,6 +88,37 @@ func TestShortFillFailsOnlyIfTheKernelKeepsALargerSize(t *testing.T) {
 				return 100, nil
 			})
 			require.Equal(t, expected, err)
+		})
+	}
+}
+
+func TestReadFailsIfItsReplyWouldWakeAnAppenderThatRaisesTheSize(t *testing.T) {
+	if writesBackCopies() {
+		t.Skip("this kernel drops no page after a direct write")
+	}
+	pread, pageFault := threadinfo.SystemCall{IsKnown: true, Number: unix.SYS_PREAD64}, threadinfo.SystemCall{IsKnown: true, Number: -1}
+	for name, test := range map[string]struct {
+		isAppenderBlocked bool
+		call              threadinfo.SystemCall
+		expected          error
+	}{
+		"read":              {true, pread, syscall.EINTR},
+		"finished appender": {false, pread, nil},
+		"page fault":        {true, pageFault, nil},
+		"unknown call":      {true, threadinfo.SystemCall{}, nil},
+	} {
+		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+			defer fixture.kernel.block()()
+			fixture.readScheduling = func(uint32) threadinfo.SchedulingState {
+				return threadinfo.SchedulingState{IsUninterruptible: test.isAppenderBlocked}
+			}
+			fixture.readSystemCall = func(uint32) threadinfo.SystemCall { return test.call }
+			file := &openFile{inode: testInode, node: fixture.useNode(testInode)}
+			server := &handler{fileSystem: &fileSystem{cache: fixture.kernelCache}}
+			server.admitExtension(file, content.Range{Start: 400, End: 500}, false)
+			fixture.finishReply(&server.reply)
+			_, err := server.readWithinSize(file, nil, content.Range{Start: 0, End: content.PageSize}, func() (int, error) { return 100, nil })
+			require.Equal(t, test.expected, err, name)
 		})
 	}
 }

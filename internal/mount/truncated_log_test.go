@@ -64,7 +64,14 @@ func followTruncatedLog(t *testing.T, cluster *testCluster, recordSize int, isAp
 		}
 		if !isDirect {
 			readOnce := read
-			read = func() ([]byte, error) { return readPages(0, readOnce) }
+			read = func() ([]byte, error) {
+				for {
+					// Only a read through the page cache may be refused; see docs/known-issues.md.
+					if data, err := readPages(0, readOnce); !errors.Is(err, unix.EINTR) {
+						return data, err
+					}
+				}
+			}
 		}
 		defer repeatInBackground(t, func(int) error {
 			time.Sleep(time.Millisecond)
