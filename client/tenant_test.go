@@ -398,6 +398,28 @@ func TestQuotaLimitsFilesUntilTheyAreCollected(t *testing.T) {
 	})
 }
 
+func TestConcurrentCreatesStopNearFileLimit(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const limit = 1500
+		ctx, admin := t.Context(), connectAdmin(t, cluster)
+		createTenant(t, cluster, admin, "blog", client.Quota{FileCount: limit})
+		require.NoError(t, admin.Mkdir(ctx, "blog/uploads", 0o777))
+		time.Sleep(time.Second) // The creator's region takes the directory, so that it can accept creates.
+		var creators sync.WaitGroup
+		for index := range 2 * limit {
+			creators.Go(func() {
+				if err := admin.WriteFile(ctx, fmt.Sprint("blog/uploads/", index), nil, 0o666); err != nil {
+					assert.ErrorIs(t, err, syscall.EDQUOT)
+				}
+			})
+		}
+		creators.Wait()
+		usage, err := admin.Inodes().GetTenantUsage(ctx, resolveInode(t, admin, "blog"))
+		require.NoError(t, err)
+		assert.InDelta(t, limit, usage.UsedFileCount, limit/10, "a share may shrink while accepted creates are in flight")
+	})
+}
+
 func TestQuotaAddsNoTripToSave(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		ctx, admin := t.Context(), connectAdmin(t, cluster)

@@ -41,7 +41,8 @@ The design missed three ways around a check of labels:
 | **Shares for shards, and an allowance in the leases and replies that a save gets anyway** | Chosen. No trip, and the overshoot is one allowance for each mount and shard. |
 | Count allocated bytes | A store into a mapped hole could exceed the limit, and has no call to fail. So holes count. |
 
-A [create is accepted](accepted-creates.md) before its commit only while the shard's share has 128 inodes left. Otherwise it commits first, and can fail with `EDQUOT`.
+A [create is accepted](accepted-creates.md) before its commit only while the shard's share has 128 inodes left, beyond the replica's pending creates. Otherwise it commits first, and can fail with `EDQUOT`.
+Without counting the pending ones, 3,000 concurrent creates left 2,065 files under a limit of 1,500; with it, 1,500.
 
 **What failed on the way.** The kernel splits an append into several requests, and the mount joins them. The first version refused the last part at the limit,
 and so discarded the earlier parts, which `write` had counted. Now the first part admits the whole append. `regression/operator/tenant_mounts_stay_apart.py` has the case.

@@ -44,7 +44,7 @@ func (replica *Replica) tryAcceptance(current *call, name volume.Key, right *nam
 		return false
 	}
 	attributes := replica.state.PredictCreate(replica.store, operation, now)
-	if attributes == nil {
+	if attributes == nil || !replica.state.Tenants.HasInodeHeadroom(attributes.Tenant, len(replica.claims.byKey)) {
 		return false
 	}
 	if replica.grantFirstLease(current, now); !current.hasFirstLease {

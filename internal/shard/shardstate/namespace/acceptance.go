@@ -23,7 +23,7 @@ func PredictCreate(ctx *Context, store kv.Writer, write *metapb.Write) *metapb.A
 	if errno != 0 || target.directory == nil {
 		return nil
 	}
-	if label := target.file.Attributes.Tenant; m.Tenant != 0 && label != uint64(m.Tenant) || !m.Tenants.hasInodeHeadroom(label) {
+	if m.Tenant != 0 && target.file.Attributes.Tenant != uint64(m.Tenant) {
 		return nil
 	}
 	changeAttributes(target.file.Attributes, write.Attributes)

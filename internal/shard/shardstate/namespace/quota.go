@@ -40,10 +40,11 @@ func (tenants *Tenants) GetWriteAllowance(store kv.Reader, inode volume.InodeID)
 	return &metapb.WriteAllowance{Tenant: attributes.Tenant, Size: size, FileSize: attributes.Size}
 }
 
-func (tenants *Tenants) hasInodeHeadroom(label uint64) bool {
+// HasInodeHeadroom reports whether a create with label may be accepted, while up to pendingCount others are not applied yet.
+func (tenants *Tenants) HasInodeHeadroom(label uint64, pendingCount int) bool {
 	row := tenants.GetRow(label)
 	share := row.GetSettings().GetInodes()
-	return share == nil || row.InodeCount+minInodeHeadroom <= share.Ceiling
+	return share == nil || row.InodeCount+uint64(pendingCount)+minInodeHeadroom <= share.Ceiling
 }
 
 // setBaseline completes share, which replaces previous. Either may be nil.
