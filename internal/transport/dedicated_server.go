@@ -40,11 +40,25 @@ func (dispatching dispatchingTLS) ServerHandshake(socket net.Conn) (net.Conn, cr
 	server := dispatching.server
 	ctx := peer.NewContext(server.ctx, &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr(), AuthInfo: info})
 	frames := newFrameConnection(ctx, socket, secured, &server.goroutines)
-	server.goroutines.Go(func() { endCall(frames, server.serveDedicated(frames)) })
+	call := &dedicatedCall{server: server, frames: frames, socket: unwrapConnection(socket), receiverLock: make(chan struct{}, 1)}
+	server.goroutines.Go(func() { call.sendStatus(call.runHandler()) })
 	return nil, nil, credentials.ErrConnDispatched
 }
 
-func (server *Server) serveDedicated(frames *frameConnection) error {
+// dedicatedCall is the server's side of a dedicated stream.
+type dedicatedCall struct {
+	server *Server
+	frames *frameConnection
+	// socket is nil on a simulated network.
+	socket *nonblockingConnection
+	// receiverLock is held while a coroutine is the reader of frames.
+	receiverLock chan struct{}
+}
+
+type dedicatedCallKey struct{}
+
+func (call *dedicatedCall) runHandler() error {
+	server, frames := call.server, call.frames
 	open := &streampb.Open{}
 	openTimer := time.AfterFunc(handshakeTimeout, func() { frames.cancel(context.DeadlineExceeded) })
 	err := frames.receiveValue(frameOpen, codec{}, open)
@@ -53,6 +67,7 @@ func (server *Server) serveDedicated(frames *frameConnection) error {
 	}
 	ctx, cancel := context.WithCancel(metadata.NewIncomingContext(frames.ctx, metadata.New(open.Headers)))
 	defer cancel()
+	ctx = context.WithValue(ctx, dedicatedCallKey{}, call)
 	method, isKnown := server.streams[open.Method]
 	stream := &dedicatedServerStream{frames: frames, ctx: ctx, codec: encoding.GetCodecV2(open.Codec)}
 	if !isKnown || stream.codec == nil {
@@ -64,9 +79,10 @@ func (server *Server) serveDedicated(frames *frameConnection) error {
 	return method.handler(method.implementation, stream)
 }
 
-// endCall sends the status and reads until the caller closes. Closing with
+// sendStatus sends the status and reads until the caller closes. Closing with
 // unread data would reset the connection, which can discard the status.
-func endCall(frames *frameConnection, result error) {
+func (call *dedicatedCall) sendStatus(result error) {
+	frames := call.frames
 	defer frames.cancel(context.Canceled)
 	defer time.AfterFunc(lingerTimeout, func() { frames.cancel(context.Canceled) }).Stop()
 	outcome := status.New(codes.OK, "")
@@ -78,10 +94,16 @@ func endCall(frames *frameConnection, result error) {
 	}
 	message := outcome.Message()
 	end := &streampb.End{Code: uint32(outcome.Code()), Message: []byte(message[:min(len(message), maxHeaderSize/2)])}
-	if frames.sendValue(frameEnd, codec{}, end) == nil {
+	if frames.sendValue(frameEnd, codec{}, end) != nil {
+		return
+	}
+	select {
+	case call.receiverLock <- struct{}{}:
 		frames.readLock <- struct{}{}
 		_, _ = io.Copy(io.Discard, frames)
 		<-frames.readLock
+		<-call.receiverLock
+	case <-frames.ctx.Done():
 	}
 }
 
