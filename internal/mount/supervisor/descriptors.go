@@ -31,6 +31,8 @@ func (mount *kernelMount) runWithoutDevice(call func() error) error {
 
 // closeDevicesInThread keeps the other descriptors, because the runtime may use its own on any thread.
 func (mount *kernelMount) closeDevicesInThread() error {
+	mount.closing.RLock()
+	defer mount.closing.RUnlock()
 	for _, device := range []*os.File{mount.device, mount.daemonDevice} {
 		if err := unix.CloseRange(uint(device.Fd()), uint(device.Fd()), unix.CLOSE_RANGE_UNSHARE); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -78,6 +79,8 @@ type kernelMount struct {
 	daemonDevice *os.File
 	// deviceNumber is st_dev of the mounted file system.
 	deviceNumber uint64
+	// closing is read-locked by the threads that read the descriptors of the devices. They can outlive the mount.
+	closing sync.RWMutex
 }
 
 func mountDevice(options Options) (*kernelMount, error) {
@@ -108,6 +111,8 @@ func mountDevice(options Options) (*kernelMount, error) {
 }
 
 func (mount *kernelMount) closeDevices() error {
+	mount.closing.Lock()
+	defer mount.closing.Unlock()
 	return errors.Join(mount.daemonDevice.Close(), mount.device.Close())
 }
 
