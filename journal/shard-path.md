@@ -53,6 +53,6 @@ directly, and its effect on the tail of a host with fragmented memory was not me
 ## What is left
 
 - A quarter of the remaining allocations decode the log entry, once per replica and once more on the leader, or copy the counters.
-- A record that is not cached is still read from Pebble under the replica's mutex. That blocks one worker, and the other shards get another.
+- A record that is not cached is still read from Pebble under the replica's mutex. That blocks one worker, and the other shards get another. [preloads.md](preloads.md) ended this for point reads.
 - A save still makes as many writes to the cache. Fewer would change the stored format.
 - At 2,400 requests/s, system calls take 18% of the nodes' time and the scheduler 11%. They cost per message, so only fewer messages per save can cut them.
