@@ -134,6 +134,29 @@ func TestClientThatDiesDuringItsDeliveryDelaysNoConsumer(t *testing.T) {
 	})
 }
 
+// The kernel looks up the target of a rename first. The claim of that job by another client changes that name.
+func TestClientThatDiesDuringItsClaimDelaysNoConsumer(t *testing.T) {
+	runWithEachFailure(t, func(t *testing.T, cluster *testcluster.Cluster, failClient func(*testClient)) {
+		spool, winner := startBusySpool(t, cluster), connectClient(t, cluster, "europe")
+		winner.save("spool/new/job", []byte("job"))
+		host := cluster.NewClient("west")
+		victim := &testClient{Client: testclient.ConnectForFaults(t, testclient.GetOptions(cluster, host)), t: t, host: host}
+		victim.requireAbsent("spool/cur/claimed")
+		failClient(victim)
+		// The spool's own consumers may take the job first, so the winner delivers until it has claimed one.
+		for errors.Is(winner.Rename(t.Context(), "spool/new/job", "spool/cur/claimed"), os.ErrNotExist) {
+			winner.save("spool/new/job", []byte("job"))
+		}
+		winner.stat("spool/cur/claimed")
+		time.Sleep(time.Second)
+		latencies := spool.takeLatencies()
+		require.NotEmpty(t, latencies["west list"])
+		for operation, sorted := range latencies {
+			assert.Less(t, sorted[len(sorted)-1], time.Second, operation)
+		}
+	})
+}
+
 // listSpoolJobs returns the jobs that have been delivered.
 func (c *testClient) listSpoolJobs() []string {
 	return append(c.listNames("spool/new"), c.listNames("spool/cur")...)

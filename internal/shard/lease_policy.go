@@ -48,12 +48,25 @@ func (replica *Replica) observeWrites(entry *appliedEntry) {
 			return other.GetInode() != 0 && other.GetDirectory() == step.GetDirectory()
 		}
 		if step.GetInode() == 0 && !slices.ContainsFunc(steps, isAddition) {
-			replica.leasePolicy.RecordRemoval(volume.InodeID(step.GetDirectory()), entry.now)
+			replica.observeRemoval(volume.InodeID(step.GetDirectory()), steps, entry.now)
 		}
 	}
 	for _, attributes := range entry.Created {
 		if isDirectory(attributes) {
 			replica.leasePolicy.RecordWrite([]volume.InodeID{volume.InodeID(attributes.Inode)}, entry.now)
+		}
+	}
+}
+
+// observeRemoval notes that a transaction with steps has removed a name from directory.
+func (replica *Replica) observeRemoval(directory volume.InodeID, steps []*metapb.EntryStep, now time.Time) {
+	replica.leasePolicy.RecordRemoval(directory, now)
+	if !replica.leasePolicy.IsQueue(directory) || !replica.listingHistories.isListed(directory) {
+		return
+	}
+	for _, step := range steps {
+		if step.GetInode() != 0 {
+			replica.leasePolicy.RecordClaim(volume.InodeID(step.GetDirectory()), now)
 		}
 	}
 }
@@ -83,8 +96,18 @@ func (reply *responseBuilder) isTransientFile(attributes *metapb.Attributes) boo
 	return attributes != nil && reply.isSharedQueue(volume.InodeID(attributes.Parent)) && !isDirectory(attributes) && !reply.isSettled(attributes)
 }
 
-// isTransientName reports whether key is absent from a shared queue, or names a job in one.
+// isClaimTarget reports whether other clients rename the jobs of a listed queue into directory. Each consumer looks up
+// the absent target of its claim, and the queue's listings would wait for the recall that the winner's claim causes.
+func (reply *responseBuilder) isClaimTarget(directory volume.InodeID) bool {
+	leasePolicy := reply.replica.leasePolicy
+	return leasePolicy.IsReceivingClaims(directory) && leasePolicy.IsChangedByOthers(directory, reply.attachment.connection.GetSession(), reply.now)
+}
+
+// isTransientName reports whether key is absent from a shared queue or from the target of its claims, or names a job in such a queue.
 func (reply *responseBuilder) isTransientName(key volume.Key, entry *metapb.DirectoryEntry) bool {
+	if entry.GetInode() == 0 && reply.isClaimTarget(key.Inode) {
+		return true
+	}
 	if !reply.isSharedQueue(key.Inode) || entry.GetType() == syscall.S_IFDIR {
 		return false
 	}

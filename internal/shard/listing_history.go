@@ -56,6 +56,11 @@ func newListingHistories() listingHistories {
 	return listingHistories{byDirectory: map[volume.InodeID]*listingHistory{}}
 }
 
+// isListed reports whether a client of this replica has recently listed directory while it was being written.
+func (histories *listingHistories) isListed(directory volume.InodeID) bool {
+	return histories.byDirectory[directory] != nil
+}
+
 // use returns the history of directory, which starts at appliedIndex if it is new, or nil if there are too many.
 // It is ready for listChanges until the next entry applies.
 func (histories *listingHistories) use(directory volume.InodeID, entryCount, appliedIndex uint64, now time.Time) *listingHistory {

@@ -71,6 +71,7 @@ type Policy struct {
 	subtreeWriteTimes map[volume.InodeID]time.Time
 	entryChanges      map[volume.InodeID]entryChanges
 	removals          map[volume.InodeID]removals
+	claimTimes        map[volume.InodeID]time.Time
 	prefetchTimes     map[volume.InodeID]time.Time
 	cooldowns         *simplelru.LRU[volume.Key, cooldown]
 	bursts            *simplelru.LRU[volume.InodeID, burstTimes]
@@ -87,6 +88,7 @@ func NewPolicy() *Policy {
 		subtreeWriteTimes: map[volume.InodeID]time.Time{},
 		entryChanges:      map[volume.InodeID]entryChanges{},
 		removals:          map[volume.InodeID]removals{},
+		claimTimes:        map[volume.InodeID]time.Time{},
 		prefetchTimes:     map[volume.InodeID]time.Time{},
 		cooldowns:         cooldowns,
 		trees:             newTreeHistory(),
@@ -143,6 +145,17 @@ func (policy *Policy) RecordRemoval(directory volume.InodeID, now time.Time) {
 // IsQueue reports whether the entries of directory are being consumed, as in a spool.
 func (policy *Policy) IsQueue(directory volume.InodeID) bool {
 	return policy.removals[directory].count >= queueRemovalCount
+}
+
+// RecordClaim notes that a name was renamed into directory from a queue that clients list.
+func (policy *Policy) RecordClaim(directory volume.InodeID, now time.Time) {
+	policy.claimTimes[directory] = now
+}
+
+// IsReceivingClaims reports whether RecordClaim has named directory within about queuePeriod.
+func (policy *Policy) IsReceivingClaims(directory volume.InodeID) bool {
+	_, isFound := policy.claimTimes[directory]
+	return isFound
 }
 
 // RecordRecall notes that another region's write ended this region's lease of key.
@@ -204,6 +217,7 @@ func (policy *Policy) IsChangedByOthers(directory volume.InodeID, session volume
 func (policy *Policy) Prune(now time.Time) {
 	maps.DeleteFunc(policy.subtreeWriteTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= quietPeriod })
 	maps.DeleteFunc(policy.removals, func(_ volume.InodeID, run removals) bool { return now.Sub(run.lastTime) >= queuePeriod })
+	maps.DeleteFunc(policy.claimTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= queuePeriod })
 	maps.DeleteFunc(policy.prefetchTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= prefetchPeriod })
 	maps.DeleteFunc(policy.entryChanges, func(_ volume.InodeID, changes entryChanges) bool {
 		return now.Sub(changes.lastTime) >= busyPeriod
