@@ -79,7 +79,4 @@ and gives the highest save p99 of any second, in ms for east / west / europe. No
 | The same without cached files and locks | 3,490 / 1,130 / 1,098 | 1,081 / 200 / 202 | 1,032 / 311 / 324 | 1,597 / 240 / 1,360 |
 | 336 API clients, 13,500/s, with them | 3,539 / 1,188 / 1,163 | 360 / 206 / 212 | 1,565 / 569 / 659 | 2,769 / 496 / 2,834 |
 
-At this size the loss takes as long with cached files as without, and **the return is what grows with the load**. Neither of its stalls has been traced:
-
-- At the restart only east's saves wait, and not its renames. Its chunk store probably takes uploads before it can forward them promptly (inferred).
-- The failback coincides with 500 to 770 ordered reads per second and up to 14 handoffs, and stalls europe too.
+At this size the loss takes as long with cached files as without, and the return seemed to grow with the load. Its two stalls are traced in [a region's return](region-return.md).
