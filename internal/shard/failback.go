@@ -12,7 +12,8 @@ func (replica *Replica) updateFailbackDeferral(now time.Time) {
 	for region := range regions.GetActive().Without(replica.Region).All() {
 		isActingOwner = isActingOwner || regions.GetOwner(region) == replica.Region
 	}
-	if defers := isActingOwner && replica.subleases.HasUnresponsiveHolder(now); defers != replica.progress.defersFailback {
+	defers := isActingOwner && replica.state.Version.HasFailbackDeferral() && replica.subleases.HasUnresponsiveHolder(now)
+	if defers != replica.progress.defersFailback {
 		replica.progress.defersFailback = defers
 		replica.progress.await(0)
 	}
