@@ -2,7 +2,7 @@
 
 ## Problem
 
-The pages and size of a file were six structs whose fields 28 files read or assigned, under the one mutex of the whole kernel cache.
+The pages and size of a file were six structs whose fields 25 files read or assigned, under the one mutex of the whole kernel cache.
 Ten files assigned `knownSize`. Several functions named `Locked` released that mutex midway. Races were found only by load.
 
 ## Options (reasoned)
@@ -26,3 +26,8 @@ Threads are coroutines. The explorer replays a schedule, and skips states that i
 They found no bug. Each of 11 variants that leave out one step fails, which shows that the models reach the races.
 
 They have one page, and no timeouts, allocations, cached writes or `excessEnds`. They restate the daemon's order of events and do not run its code.
+
+## Cost
+
+The daemon's heap allocations fell from 11.2 to 10.2 per fill of one page, and from 15.1 to 13.1 per write of 8 bytes (20,000 calls, two runs each).
+Time was not measured. The names and attributes were not extracted, and still share the cache's mutex.
