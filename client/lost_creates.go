@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/client/txn"
@@ -11,20 +10,28 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// newLostCreateError returns nil if lost is nil.
-func newLostCreateError(lost *writeback.LostCreate) error {
-	if lost == nil {
-		return nil
-	}
-	return fmt.Errorf("this client has lost a create of %q in directory %d, and has not replaced that file since", lost.Name.Name, lost.Name.Inode)
-}
-
 // checkLostName precedes the move of the entry name. It fails if this client has lost a create of that name.
 func (inodes *InodeClient) checkLostName(ctx context.Context, name txn.Name) error {
 	if err := inodes.writes.WaitForCreates(ctx, getKey(name)); err != nil {
 		return err
 	}
-	return newLostCreateError(inodes.writes.LostCreates().FindByName(getKey(name)))
+	return inodes.writes.RefusePublication(inodes.writes.LostCreates().FindByName(getKey(name)))
+}
+
+// adoptLostCreate precedes the create of name. A lost create of the same last component whose directory has been removed moves to
+// the directory of name, because its program may have made that directory again.
+func (inodes *InodeClient) adoptLostCreate(ctx context.Context, name volume.Key) error {
+	creates := inodes.writes.LostCreates()
+	lost := creates.FindByLastComponent(name.Name)
+	if lost == nil || creates.FindByName(name) != nil {
+		return nil
+	}
+	directory, err := inodes.GetAttributes(ctx, Inode(lost.Name.Inode))
+	if errors.Is(err, syscall.ESTALE) || err == nil && directory.LinkCount == 0 {
+		creates.MoveToDirectory(lost, name.Inode)
+		return nil
+	}
+	return err
 }
 
 // endLostName follows a call that has removed the entry name, or has given it another inode.
@@ -54,7 +61,7 @@ func (inodes *InodeClient) checkLostCreate(ctx context.Context, inode volume.Ino
 	if err != nil {
 		return err
 	}
-	return newLostCreateError(lost)
+	return inodes.writes.RefusePublication(lost)
 }
 
 // checkEmptyLostCreate is CheckFirstSave for an empty file that has the name of a lost create.

@@ -38,8 +38,17 @@ func (c *testClient) requireUnpublishable(name string) {
 	require.Equal(c.t, syscall.EIO, client.GetErrno(c.Rename(c.t.Context(), name, "published")), name)
 }
 
-// loseCreates ends the session of europe while it has created names. It calls meanwhile before the heal.
+// loseCreates is endSessionDuringCreates, but another client also removes the file "earlier", so that no create is restored.
 func loseCreates(cluster *testcluster.Cluster, europe *testClient, directory client.Inode, meanwhile func(), names ...string) {
+	west := connectClient(europe.t, cluster, "west")
+	endSessionDuringCreates(cluster, europe, directory, func() {
+		require.NoError(europe.t, west.Inodes().Unlink(europe.t.Context(), directory, "earlier"))
+		meanwhile()
+	}, names...)
+}
+
+// endSessionDuringCreates ends the session of europe while it has created names. It calls meanwhile before the heal.
+func endSessionDuringCreates(cluster *testcluster.Cluster, europe *testClient, directory client.Inode, meanwhile func(), names ...string) {
 	cluster.Partition("europe")
 	for _, file := range europe.createWithData(directory, names...) {
 		require.Equal(europe.t, syscall.EIO, client.GetErrno(file.Flush(europe.t.Context())))
@@ -48,6 +57,47 @@ func loseCreates(cluster *testcluster.Cluster, europe *testClient, directory cli
 	meanwhile()
 	cluster.Heal("europe")
 	time.Sleep(volume.SessionTerm)
+}
+
+func TestLostCreateIsRestoredAsAnEmptyFileWithLostWrites(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		ctx, east, modifyTime := t.Context(), connectClient(t, cluster, "east"), time.Unix(1000, 0)
+		endSessionDuringCreates(cluster, europe, directory, func() {
+			east.save("directory/other", nil)
+			_, err := east.Inodes().SetAttributes(ctx, directory, client.AttributeChange{ModifyTime: &modifyTime})
+			require.NoError(t, err)
+		}, "file")
+		require.Equal(t, []string{"earlier", "file", "other"}, europe.listNames("directory"))
+		require.True(t, east.stat("directory").ModifyTime.Equal(modifyTime))
+		restored := east.stat("directory/file")
+		require.Equal(t, []uint64{0, syscall.S_IFREG | 0o644}, []uint64{restored.Size, uint64(restored.Mode)})
+		require.Equal(t, syscall.EIO, client.GetErrno(europe.Inodes().CheckFirstSave(ctx, restored.Inode)))
+		east.requireUnpublishable("directory/file")
+
+		require.NoError(t, europe.Remove(ctx, "directory/file"))
+		europe.appendSecondPart("directory/file")
+		require.NoError(t, europe.Rename(ctx, "directory/file", "published"))
+	})
+}
+
+func TestFileThatReplacesAnAbsentLostNameIsRefusedOnce(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		loseCreates(cluster, europe, directory, func() {}, "file")
+		europe.requireAbsent("directory/file")
+		europe.save("directory/file", []byte("second"))
+		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(t.Context(), "directory/file", "published")))
+		require.NoError(t, europe.Rename(t.Context(), "directory/file", "published"))
+	})
+}
+
+func TestLostCreateOutlastsItsDirectory(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		east := connectClient(t, cluster, "east")
+		loseCreates(cluster, europe, directory, func() { require.NoError(t, east.Remove(t.Context(), "directory")) }, "file")
+		require.NoError(t, europe.Mkdir(t.Context(), "directory", 0o755))
+		europe.appendSecondPart("directory/file")
+		europe.requireUnpublishable("directory/file")
+	})
 }
 
 func TestFileThatContinuesALostCreateCannotBePublished(t *testing.T) {
@@ -140,7 +190,7 @@ func TestLostCreateIsReportedToReadersSyncsAndDirectoryMoves(t *testing.T) {
 func TestCopyAfterARefusedMoveDoesNotOmitALostCreateSilently(t *testing.T) {
 	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
 		loseCreates(cluster, europe, directory, func() {}, "absent")
-		require.Equal(t, []string{"earlier"}, europe.listNames("directory"))
+		require.Empty(t, europe.listNames("directory"))
 		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(t.Context(), "directory", "moved")))
 		_, err := europe.ReadDir(t.Context(), "directory")
 		require.Equal(t, syscall.EIO, client.GetErrno(err))
@@ -170,6 +220,8 @@ func TestSuccessorInheritsLostCreates(t *testing.T) {
 		for inode, state := range states {
 			successor.Inodes().InheritFile(inode, state)
 		}
+		require.Equal(t, syscall.EIO, client.GetErrno(successor.Inodes().SyncDirectory(t.Context(), directory)))
+		require.EqualValues(t, syscall.S_IFREG|0o644, east.stat("directory/continued").Mode)
 		successor.appendSecondPart("directory/continued")
 		east.requireUnpublishable("directory/continued")
 		successor.requireUnpublishable("directory/replaced")

@@ -36,6 +36,8 @@ type InheritedState struct {
 	UnsavedSession uint64
 	// CreatedName is the name of the file's create while that is uncommitted, or lost and not replaced since. Otherwise it is zero.
 	CreatedName Name
+	// CreatedInode is the argument of that create.
+	CreatedInode NewInode
 }
 
 // GetInheritedState returns what a gateway passes to its successor's [InodeClient.InheritFile] if this client dies now. It does not block.
@@ -43,7 +45,8 @@ func (inodes *InodeClient) GetInheritedState(inode Inode) InheritedState {
 	state := inodes.writes.GetLossState(volume.InodeID(inode))
 	return InheritedState{
 		IsUnsettled: state.IsUnsettled, WriteToken: state.WriteToken, HasUnsyncedLoss: state.HasUnsyncedLoss, UnsavedSession: state.UnsavedSession,
-		CreatedName: Name{Directory: Inode(state.CreatedName.Inode), Name: state.CreatedName.Name},
+		CreatedName:  Name{Directory: Inode(state.Create.Name.Inode), Name: state.Create.Name.Name},
+		CreatedInode: NewInode{Mode: state.Create.Mode, UID: state.Create.UID, GID: state.Create.GID},
 	}
 }
 
@@ -57,8 +60,10 @@ func (inodes *InodeClient) InheritFile(inode Inode, state InheritedState) {
 	inherited := writeback.LossState{
 		IsUnsettled: state.IsUnsettled, WriteToken: state.WriteToken, HasUnsyncedLoss: state.HasUnsyncedLoss, UnsavedSession: state.UnsavedSession,
 	}
-	if name := state.CreatedName; name.Directory != 0 {
-		inherited.CreatedName = volume.NameKey(volume.InodeID(name.Directory), name.Name)
+	if name, initial := state.CreatedName, state.CreatedInode; name.Directory != 0 {
+		inherited.Create = writeback.CreateRecord{
+			Name: volume.NameKey(volume.InodeID(name.Directory), name.Name), Mode: initial.Mode, UID: initial.UID, GID: initial.GID,
+		}
 	}
 	inodes.writes.InheritLoss(volume.InodeID(inode), inherited)
 }

@@ -34,7 +34,7 @@ What remains is a writer that does not append and loses its name during a partit
 | Option | Verdict |
 |---|---|
 | A mark in the client's memory | Prototyped; it passed the first two scripts. It ends with the daemon, and misses an upload whose second part arrives through another mount, which an inode's mark covers. Each `link` looked up every lost name. |
-| Commit the create again, empty and marked | It would restore a name that another mount has added and removed, against promise 9. Tombstones last only 30 s. |
+| Commit the create again, empty and marked | It would restore a name that another mount has added and removed, against promise 9. Tombstones last only 30 s. Added [later](#restoring-the-create), where that is provably impossible. |
 | Mark whatever holds the name | A healthy mount could not rename its whole file: `lost_create_blocks_rename_of_winner`. |
 | **The ordinary mark carries the name** | Chosen. The shard marks the inode if it has it, or else a file whose create had neither `O_TRUNC` nor `O_EXCL`, or else records the absent name for such a create. |
 
@@ -43,6 +43,24 @@ Such a history would also let the mount rename another mount's whole file, so th
 
 A refused move of a directory makes `shutil.move` copy the tree. An ordinary loss fails that copy at the file's `open`; a lost create has no file, so the next listing fails instead.
 Another process can take that error. A listing that kept failing would leave a tree that `rm -r` cannot remove.
+
+## Restoring the create
+
+The marks passed those three scripts, and a second independent test found six more failures, each with one partition. Four had one cause: we had treated an absent name as harmless,
+but programs ask whether a file exists. One appended to the file if it was there and otherwise created it with `O_TRUNC`, one joined the files of a listing, and a retry's `rm -f` removed no mark.
+A mount of version 3 does not say whether its create truncates. After an ordinary loss all four meet an empty, marked file.
+
+So the mount now creates that file, under the lost inode number. Promise 9 needs proof that no other mount has added and removed the name meanwhile.
+
+| Evidence (compared by reasoning) | Verdict |
+|---|---|
+| No tombstone | They cover only 30 s after an expiry. A create that had committed, and whose file was unlinked and collected while only its mount was cut off, leaves none. |
+| A filter of removed names in the directory's inode | It would serve directories with a few removals, and fail at random. |
+| **The index of the directory's last removal, against the token of the create's lease** | Chosen. It is exact for any duration, and is stored with a record that each removal writes anyway. |
+
+That proof fails in a directory from which other names are removed, as by concurrent uploads that are renamed. The marks remain for that case. There a truncating create of the absent name
+is refused once, since its program may have taken the absence for a first part. A listing still lacks the file.
+The other two failures were a directory's `fsync` that missed a create lost with its daemon, and a mark that was dropped with its directory.
 
 ## Checks
 

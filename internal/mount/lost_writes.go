@@ -43,6 +43,7 @@ func (file *openFile) recordChange(isHeldBack bool) {
 func (file *openFile) recordStateLocked(state client.InheritedState) {
 	file.slot.UnsavedSession.Store(state.UnsavedSession)
 	if state.CreatedName.Directory != 0 && file.slot.CreateDirectory.Load() == 0 {
+		file.slotName.Mode, file.slotName.UID, file.slotName.GID = state.CreatedInode.Mode, state.CreatedInode.UID, state.CreatedInode.GID
 		file.slotName.Store(state.CreatedName.Name)
 	}
 	file.slot.CreateDirectory.Store(uint64(state.CreatedName.Directory))
@@ -225,6 +226,7 @@ func (fileSystem *fileSystem) markInheritedLosses() {
 		state.UnsavedSession = max(state.UnsavedSession, slot.UnsavedSession.Load())
 		if directory := slot.CreateDirectory.Load(); directory != 0 {
 			state.CreatedName = client.Name{Directory: client.Inode(directory), Name: file.slotName.Load()}
+			state.CreatedInode = client.NewInode{Mode: file.slotName.Mode, UID: file.slotName.UID, GID: file.slotName.GID}
 		}
 		states[inode] = state
 	}

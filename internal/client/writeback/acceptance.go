@@ -33,6 +33,10 @@ type creation struct {
 	attributes *metapb.Attributes
 }
 
+func (created *creation) getRecord() CreateRecord {
+	return CreateRecord{Name: created.name, Mode: created.GetMode(), UID: created.GetUid(), GID: created.GetGid()}
+}
+
 // getAcceptedAttributes accepts a nil receiver. It returns nil unless the create is accepted.
 func (created *creation) getAcceptedAttributes() *metapb.Attributes {
 	if created == nil {
@@ -100,7 +104,7 @@ func (created *creation) finishLocked(err error) {
 	table := created.file.table
 	// A caller that finds no create to wait for must find its loss.
 	if err != nil && created.mayPrecedeCommit {
-		table.lostCreates.add(created.name, created.file.id)
+		table.lostCreates.add(created.getRecord(), created.file.id, true)
 	}
 	table.config.Leases.ResumeRequests(created.file.id)
 	table.acceptedCreates.remove(created, err)
@@ -191,6 +195,12 @@ func (table *acceptedCreateTable) remove(created *creation, err error) {
 	}
 }
 
+func (table *acceptedCreateTable) addFailure(directory volume.InodeID, err error) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	table.failures[directory] = err
+}
+
 func (table *acceptedCreateTable) listCommits(key volume.Key) []*commit {
 	if table.count.Load() == 0 {
 		return nil
@@ -212,15 +222,17 @@ func (table *Table) HasAcceptedCreate(key volume.Key) bool {
 }
 
 // WaitForCreates waits for the creates that have returned, and that change a name, a listing or an inode.
-// If that of a name was lost, it also waits for its mark, which must precede the client's next use of the name.
+// For a name or a listing it also waits for the marks of those that were lost, which may restore the name.
 func (table *Table) WaitForCreates(ctx context.Context, key volume.Key) error {
 	for _, create := range table.acceptedCreates.listCommits(key) {
 		if err := create.waitForEnd(ctx); err != nil {
 			return err
 		}
 	}
-	if lost := table.lostCreates.FindByName(key); lost != nil {
-		return table.marks.Commit(ctx, lost.Inode)
+	for _, inode := range table.lostCreates.listUnmarked(key) {
+		if err := table.marks.Commit(ctx, inode); err != nil {
+			return err
+		}
 	}
 	return nil
 }

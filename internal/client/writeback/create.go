@@ -15,15 +15,13 @@ import (
 // name exists. It waits for the commit, unless a replica accepts the create. That is possible only where close will wait for it.
 func (table *Table) Create(ctx context.Context, create *metapb.Create, createTime time.Time, openFlags int) (*Descriptor, error) {
 	name := getNameKey(create)
-	create.ContinuesName = openFlags&(syscall.O_TRUNC|syscall.O_EXCL) == 0
+	create.ContinuesName, create.IsTruncating = openFlags&(syscall.O_TRUNC|syscall.O_EXCL) == 0, openFlags&syscall.O_TRUNC != 0
 	earlier := table.lostCreates.FindByName(name)
 	for attempt := 1; ; attempt++ {
 		// The shard may refuse a create whose acceptance was lost on the way. That has had no effect.
 		descriptor, err := table.attemptCreate(ctx, &creation{Create: create, name: name}, createTime, openFlags)
-		if err == nil && create.ContinuesName {
-			table.lostCreates.NoteHolder(name, descriptor.ID())
-		} else if err == nil {
-			table.EndLostCreate(earlier)
+		if err == nil {
+			table.noteCreate(earlier, descriptor.ID(), create.ContinuesName)
 		}
 		if !errors.Is(err, errLeaseExpired) || attempt == maxCommitAttemptCount {
 			return descriptor, err

@@ -9,17 +9,28 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// A create that was accepted before its commit and is then lost may have no inode. Its mark carries its name, by which the shard
-// marks the file that continues that name. The name can also hold a whole file of another client, which stays unmarked.
-// So this client publishes nothing from that name, until it has itself replaced or removed the content.
+// A create that was accepted before its commit and is then lost may have no inode. If its name is still absent, the client restores
+// it as an empty file with a mark, which ends the LostCreate. Otherwise the shard marks the file that continues that name. The name
+// can also hold a whole file of another client, which stays unmarked. So this client publishes nothing from that name, until it has
+// itself replaced or removed the content.
+
+// CreateRecord is what the restoration of a create needs.
+type CreateRecord struct {
+	Name           volume.Key
+	Mode, UID, GID uint32
+}
 
 // LostCreate is a create whose open has returned, and which is not known to have committed.
 type LostCreate struct {
-	Name volume.Key
+	CreateRecord
 	// Inode is the number that the create has used. The loss of its writes is recorded under that number.
 	Inode volume.InodeID
 	// holder is the inode that the client has last found under Name, or 0. LostCreates.mu guards it.
 	holder volume.InodeID
+	// hasHadHolder is set by the first such inode. Until then a program may take the name for one that it has not used.
+	hasHadHolder atomic.Bool
+	// isRecreated is set by a create with O_TRUNC or O_EXCL before that. The next refusal then ends the LostCreate.
+	isRecreated atomic.Bool
 }
 
 // LostCreates indexes the lost creates of a client. Its mutex is a leaf. Without a lost create no query takes it.
@@ -29,6 +40,10 @@ type LostCreates struct {
 	mu                sync.Mutex
 	byName            map[volume.Key]*LostCreate
 	byInode, byHolder map[volume.InodeID]*LostCreate
+	// byLastComponent has the latest lost create with each name, in any directory.
+	byLastComponent map[string]*LostCreate
+	// unmarked holds the lost creates whose marks are pending.
+	unmarked map[*LostCreate]struct{}
 	// refusedListings has the directories whose next listing fails, each with the directory at or above it whose move has failed.
 	refusedListings map[volume.InodeID]volume.InodeID
 }
@@ -36,20 +51,23 @@ type LostCreates struct {
 func newLostCreates() *LostCreates {
 	return &LostCreates{
 		byName: map[volume.Key]*LostCreate{}, byInode: map[volume.InodeID]*LostCreate{}, byHolder: map[volume.InodeID]*LostCreate{},
-		refusedListings: map[volume.InodeID]volume.InodeID{},
+		byLastComponent: map[string]*LostCreate{}, unmarked: map[*LostCreate]struct{}{}, refusedListings: map[volume.InodeID]volume.InodeID{},
 	}
 }
 
 // LostCreates returns the table's lost creates.
 func (table *Table) LostCreates() *LostCreates { return table.lostCreates }
 
-// add supersedes an earlier lost create of name.
-func (creates *LostCreates) add(name volume.Key, inode volume.InodeID) {
-	creates.remove(creates.FindByName(name))
+// add supersedes an earlier lost create of the same name.
+func (creates *LostCreates) add(record CreateRecord, inode volume.InodeID, isUnmarked bool) {
+	creates.remove(creates.FindByName(record.Name))
 	creates.mu.Lock()
 	defer creates.mu.Unlock()
-	added := &LostCreate{Name: name, Inode: inode}
-	creates.byName[name], creates.byInode[inode] = added, added
+	added := &LostCreate{CreateRecord: record, Inode: inode}
+	creates.byName[record.Name], creates.byInode[inode], creates.byLastComponent[record.Name.Name] = added, added, added
+	if isUnmarked {
+		creates.unmarked[added] = struct{}{}
+	}
 	creates.count.Store(int64(len(creates.byName)))
 }
 
@@ -65,6 +83,10 @@ func (creates *LostCreates) remove(lost *LostCreate) {
 		delete(creates.byName, lost.Name)
 		delete(creates.byInode, lost.Inode)
 		delete(creates.refusedListings, lost.Name.Inode)
+		delete(creates.unmarked, lost)
+		if creates.byLastComponent[lost.Name.Name] == lost {
+			delete(creates.byLastComponent, lost.Name.Name)
+		}
 		creates.count.Store(int64(len(creates.byName)))
 	}
 }
@@ -75,7 +97,42 @@ func (creates *LostCreates) setHolderLocked(lost *LostCreate, holder volume.Inod
 	}
 	if lost.holder = holder; holder != 0 {
 		creates.byHolder[holder] = lost
+		lost.hasHadHolder.Store(true)
 	}
+}
+
+func (creates *LostCreates) noteMark(lost *LostCreate) {
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	delete(creates.unmarked, lost)
+}
+
+// listUnmarked returns the inodes of the lost creates with pending marks that change key, which is a name or a listing.
+func (creates *LostCreates) listUnmarked(key volume.Key) (inodes []volume.InodeID) {
+	if creates.count.Load() == 0 {
+		return nil
+	}
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	for lost := range creates.unmarked {
+		if key == lost.Name || key == volume.ListingKey(lost.Name.Inode) {
+			inodes = append(inodes, lost.Inode)
+		}
+	}
+	return inodes
+}
+
+// FindByLastComponent returns the latest lost create of name in any directory, or nil.
+func (creates *LostCreates) FindByLastComponent(name string) *LostCreate {
+	return findLostCreate(creates, creates.byLastComponent, name)
+}
+
+// MoveToDirectory makes lost, whose directory has been removed, a lost create in directory.
+func (creates *LostCreates) MoveToDirectory(lost *LostCreate, directory volume.InodeID) {
+	record := lost.CreateRecord
+	record.Name.Inode = directory
+	creates.remove(lost)
+	creates.add(record, lost.Inode, false)
 }
 
 func findLostCreate[Key comparable](creates *LostCreates, index map[Key]*LostCreate, key Key) *LostCreate {
@@ -143,6 +200,34 @@ func (creates *LostCreates) CheckListing(directory volume.InodeID) error {
 	}
 	delete(creates.refusedListings, directory)
 	return fmt.Errorf("a create in directory %d was lost, and has failed its move", directory)
+}
+
+// noteCreate follows the client's own create of holder under the name of lost, which may be nil.
+func (table *Table) noteCreate(lost *LostCreate, holder volume.InodeID, continuesName bool) {
+	switch {
+	case lost == nil:
+	case !continuesName && lost.hasHadHolder.Load():
+		table.EndLostCreate(lost)
+	default:
+		lost.isRecreated.Store(!continuesName)
+		table.lostCreates.NoteHolder(lost.Name, holder)
+	}
+}
+
+// RefusePublication returns the error of a rename or link of the file under the name of lost, or nil if lost is nil.
+func (table *Table) RefusePublication(lost *LostCreate) error {
+	if lost != nil && lost.isRecreated.Load() {
+		table.EndLostCreate(lost)
+	}
+	return lost.Err()
+}
+
+// Err returns nil for a nil receiver.
+func (lost *LostCreate) Err() error {
+	if lost == nil {
+		return nil
+	}
+	return fmt.Errorf("this client has lost a create of %q in directory %d", lost.Name.Name, lost.Name.Inode)
 }
 
 // EndLostCreate records that the client has replaced or removed the content under the name of lost, which may be nil.

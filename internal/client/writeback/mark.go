@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/client/lostwrites"
+	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
@@ -28,8 +29,8 @@ type LossState struct {
 	HasUnsyncedLoss bool
 	// UnsavedSession is the session of the file's changes if none has been saved since it was empty, and otherwise 0.
 	UnsavedSession uint64
-	// CreatedName is the name of the file's create while that is uncommitted or a LostCreate, and otherwise zero.
-	CreatedName volume.Key
+	// Create is the file's create while that is uncommitted or a LostCreate, and otherwise zero.
+	Create CreateRecord
 }
 
 // GetLossState never waits.
@@ -45,28 +46,33 @@ func (table *Table) GetLossState(inode volume.InodeID) LossState {
 		WriteToken:      file.origin.token,
 		HasUnsyncedLoss: table.HasUnsyncedLoss(inode),
 		UnsavedSession:  file.getUnsavedSessionLocked(),
-		CreatedName:     file.getCreatedNameLocked(),
+		Create:          file.getCreateRecordLocked(),
 	}
 }
 
-func (file *File) getCreatedNameLocked() volume.Key {
+func (file *File) getCreateRecordLocked() CreateRecord {
 	if uncommitted := file.getUncommittedCreateLocked(); uncommitted != nil {
-		return uncommitted.create.name
+		return uncommitted.create.getRecord()
 	}
 	if lost := file.table.lostCreates.FindByInode(file.id); lost != nil {
-		return lost.Name
+		return lost.CreateRecord
 	}
-	return volume.Key{}
+	return CreateRecord{}
 }
 
 // InheritLoss takes over the losses that a client that has died has left of inode.
 func (table *Table) InheritLoss(inode volume.InodeID, state LossState) {
-	if state.CreatedName != (volume.Key{}) {
-		table.lostCreates.add(state.CreatedName, inode)
+	hasCreate := state.Create != CreateRecord{}
+	if hasCreate {
+		table.lostCreates.add(state.Create, inode, state.IsUnsettled)
 	}
-	if state.IsUnsettled || state.HasUnsyncedLoss {
-		table.AddLoss(inode, state)
+	if !state.IsUnsettled && !state.HasUnsyncedLoss {
+		return
 	}
+	if hasCreate {
+		table.acceptedCreates.addFailure(state.Create.Name.Inode, errLostByGateway)
+	}
+	table.AddLoss(inode, state)
 }
 
 // AddLoss records a loss of changes of inode that the client has never seen, and marks an unsettled file. The caller reports it itself.
@@ -116,19 +122,35 @@ func (table *Table) sendMark(inode volume.InodeID, token uint64) error {
 	if err := table.WaitForCreates(context.Background(), volume.InodeKey(inode)); err != nil {
 		return err
 	}
-	lost := table.lostCreates.FindByInode(inode)
-	if lost != nil {
-		write.LostCreate = &metapb.Create{Directory: uint64(lost.Name.Inode), Name: []byte(lost.Name.Name)}
-	}
 	session, _ := table.config.GetSession()
-	result, err := table.executeWrite(context.Background(), session, write)
+	if lost := table.lostCreates.FindByInode(inode); lost != nil {
+		return table.markLostCreate(session, lost, write)
+	}
+	_, err := table.executeWrite(context.Background(), session, write)
+	return err
+}
+
+// markLostCreate commits mark with the name of lost, and restores that create if the name is absent.
+func (table *Table) markLostCreate(session *router.Session, lost *LostCreate, mark *metapb.Write) error {
+	mark.LostCreate = &metapb.Create{Directory: uint64(lost.Name.Inode), Name: []byte(lost.Name.Name)}
+	result, err := table.executeWrite(context.Background(), session, mark)
 	switch errno := syscall.Errno(result.GetErrno()); {
-	case lost == nil || err != nil && errno != syscall.ENOENT && errno != syscall.EEXIST:
+	case errno == syscall.ENOENT && mark.Fence != nil:
+		create := mark.LostCreate.CloneVT()
+		create.Mode, create.Uid, create.Gid, create.IsRestoration = lost.Mode, lost.UID, lost.GID, true
+		// After any refusal the shard keeps the name recorded as lost.
+		restoration := &metapb.Write{Inode: mark.Inode, Create: create, Fence: mark.Fence, MarksLostWrites: true}
+		if result, err = table.executeWrite(context.Background(), session, restoration); err != nil && result == nil {
+			return err
+		}
+	case err != nil && errno != syscall.ENOENT && errno != syscall.EEXIST:
 		return err
-	case result == nil || result.Inode == uint64(inode): // The directory is gone, or the create has committed after all.
+	}
+	if err == nil && result.GetInode() == mark.Inode {
 		table.lostCreates.remove(lost)
-	default:
-		table.lostCreates.NoteHolder(lost.Name, volume.InodeID(result.Inode))
+	} else {
+		table.lostCreates.NoteHolder(lost.Name, volume.InodeID(result.GetInode()))
+		table.lostCreates.noteMark(lost)
 	}
 	return nil
 }

@@ -87,7 +87,7 @@ func (table *Table) executeWrite(ctx context.Context, session *router.Session, w
 		if !write.IsWriterUpdate() {
 			// The mark of a lost create can change another inode.
 			changed := cmp.Or(volume.InodeID(reply.Response.GetResult().GetNamespace().GetInode()), inode)
-			metadata.InstallResult(reply, stamp, volume.InodeKey(changed))
+			metadata.InstallResult(reply, stamp, listChangedKeys(changed, write.Create)...)
 		}
 	})
 	result := response.GetResult().GetNamespace()
@@ -96,6 +96,14 @@ func (table *Table) executeWrite(ctx context.Context, session *router.Session, w
 		return nil, nil
 	}
 	return result, err
+}
+
+// listChangedKeys returns the keys that a Write of inode changes. create may be nil.
+func listChangedKeys(inode volume.InodeID, create *metapb.Create) []volume.Key {
+	if create == nil {
+		return []volume.Key{volume.InodeKey(inode)}
+	}
+	return []volume.Key{volume.InodeKey(inode), getNameKey(create), volume.InodeKey(volume.InodeID(create.GetDirectory()))}
 }
 
 // getReplyError returns the failure of an operation's request or of its result.
@@ -108,11 +116,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	defer file.mu.Unlock()
 	create, result := operation.GetNamespace().GetWrite().GetCreate(), reply.Response.GetResult()
 	inode := volume.InodeID(result.GetNamespace().GetInode())
-	keys := []volume.Key{volume.InodeKey(inode)}
-	if create != nil {
-		keys = append(keys, getNameKey(create), volume.InodeKey(volume.InodeID(create.GetDirectory())))
-	}
-	file.table.config.Metadata.InstallResult(reply, stamp, keys...)
+	file.table.config.Metadata.InstallResult(reply, stamp, listChangedKeys(inode, create)...)
 	if !answered.IsAwaitingAnswer(operation.GetSequence()) {
 		return
 	}

@@ -82,8 +82,10 @@ type Slot struct {
 	pageDeadline atomic.Int64
 }
 
-// SlotName is the name of client.InheritedState.CreatedName.
+// SlotName is the name of client.InheritedState.CreatedName, with its CreatedInode.
 type SlotName struct {
+	Mode, UID, GID uint32
+
 	size  uint8
 	bytes [unix.NAME_MAX]byte
 }

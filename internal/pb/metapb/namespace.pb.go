@@ -1551,6 +1551,11 @@ type Create struct {
 	// The open has neither O_TRUNC nor O_EXCL, so it would have kept the content of an earlier file. If the name is recorded as lost,
 	// the new file has has_lost_writes. Ignored before cluster version 4.
 	ContinuesName bool `protobuf:"varint,11,opt,name=continues_name,json=continuesName,proto3" json:"continues_name,omitempty"`
+	// The open has O_TRUNC. A create with none of is_exclusive, continues_name and this, as one of version 3, takes the mark of a lost name.
+	IsTruncating bool `protobuf:"varint,12,opt,name=is_truncating,json=isTruncating,proto3" json:"is_truncating,omitempty"`
+	// The create repeats a lost one, whose lease had the token of Write.fence. It fails with ECANCELED if a name has been removed
+	// from the directory since that lease was granted, because that may have been this name. Needs cluster version 4.
+	IsRestoration bool `protobuf:"varint,13,opt,name=is_restoration,json=isRestoration,proto3" json:"is_restoration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1658,6 +1663,20 @@ func (x *Create) GetCaller() *Caller {
 func (x *Create) GetContinuesName() bool {
 	if x != nil {
 		return x.ContinuesName
+	}
+	return false
+}
+
+func (x *Create) GetIsTruncating() bool {
+	if x != nil {
+		return x.IsTruncating
+	}
+	return false
+}
+
+func (x *Create) GetIsRestoration() bool {
+	if x != nil {
+		return x.IsRestoration
 	}
 	return false
 }
@@ -3701,6 +3720,8 @@ type InodeRecord struct {
 	ContinuesName bool `protobuf:"varint,24,opt,name=continues_name,json=continuesName,proto3" json:"continues_name,omitempty"`
 	// A client that reads its unsaved appends. Until its session is fenced, the other sessions' changes of the content and pins are blocked.
 	SoleWriter *LastWrite `protobuf:"bytes,25,opt,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`
+	// The index of the last entry that has removed a name from a directory. Needs cluster version 4.
+	LastRemovalIndex uint64 `protobuf:"varint,26,opt,name=last_removal_index,json=lastRemovalIndex,proto3" json:"last_removal_index,omitempty"`
 	// The epoch in which the shard stored this row, or 0 if it kept no snapshot then.
 	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The bytes that TenantRow.byte_count includes for this inode.
@@ -3884,6 +3905,13 @@ func (x *InodeRecord) GetSoleWriter() *LastWrite {
 		return x.SoleWriter
 	}
 	return nil
+}
+
+func (x *InodeRecord) GetLastRemovalIndex() uint64 {
+	if x != nil {
+		return x.LastRemovalIndex
+	}
+	return 0
 }
 
 func (x *InodeRecord) GetEpoch() uint64 {
@@ -4695,7 +4723,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
 	"is_erasing\x18\x03 \x01(\bR\tisErasing\x12\x1d\n" +
 	"\n" +
-	"keeps_size\x18\x04 \x01(\bR\tkeepsSize\"\xbd\x02\n" +
+	"keeps_size\x18\x04 \x01(\bR\tkeepsSize\"\x89\x03\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -4708,7 +4736,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x0eis_name_absent\x18\t \x01(\bR\fisNameAbsent\x12)\n" +
 	"\x06caller\x18\n" +
 	" \x01(\v2\x11.kivo.meta.CallerR\x06caller\x12%\n" +
-	"\x0econtinues_name\x18\v \x01(\bR\rcontinuesName\"[\n" +
+	"\x0econtinues_name\x18\v \x01(\bR\rcontinuesName\x12#\n" +
+	"\ris_truncating\x18\f \x01(\bR\fisTruncating\x12%\n" +
+	"\x0eis_restoration\x18\r \x01(\bR\risRestoration\"[\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12'\n" +
@@ -4875,7 +4905,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xc5\a\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xf3\a\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -4907,7 +4937,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x11replacement_token\x18\x17 \x01(\x04R\x10replacementToken\x12%\n" +
 	"\x0econtinues_name\x18\x18 \x01(\bR\rcontinuesName\x125\n" +
 	"\vsole_writer\x18\x19 \x01(\v2\x14.kivo.meta.LastWriteR\n" +
-	"soleWriter\x12\x14\n" +
+	"soleWriter\x12,\n" +
+	"\x12last_removal_index\x18\x1a \x01(\x04R\x10lastRemovalIndex\x12\x14\n" +
 	"\x05epoch\x18( \x01(\x04R\x05epoch\x12!\n" +
 	"\fcharged_size\x182 \x01(\x04R\vchargedSize\"v\n" +
 	"\fPendingWrite\x12\x14\n" +

@@ -446,6 +446,8 @@ func (m *Create) CloneVT() *Create {
 	r.IsNameAbsent = m.IsNameAbsent
 	r.Caller = m.Caller.CloneVT()
 	r.ContinuesName = m.ContinuesName
+	r.IsTruncating = m.IsTruncating
+	r.IsRestoration = m.IsRestoration
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1204,6 +1206,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.ReplacementToken = m.ReplacementToken
 	r.ContinuesName = m.ContinuesName
 	r.SoleWriter = m.SoleWriter.CloneVT()
+	r.LastRemovalIndex = m.LastRemovalIndex
 	r.Epoch = m.Epoch
 	r.ChargedSize = m.ChargedSize
 	if rhs := m.Layers; rhs != nil {
@@ -2680,6 +2683,26 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRestoration {
+		i--
+		if m.IsRestoration {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.IsTruncating {
+		i--
+		if m.IsTruncating {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ContinuesName {
 		i--
@@ -4743,6 +4766,13 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.LastRemovalIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRemovalIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.SoleWriter != nil {
 		size, err := m.SoleWriter.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6115,6 +6145,12 @@ func (m *Create) SizeVT() (n int) {
 	if m.ContinuesName {
 		n += 2
 	}
+	if m.IsTruncating {
+		n += 2
+	}
+	if m.IsRestoration {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6930,6 +6966,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 	if m.SoleWriter != nil {
 		l = m.SoleWriter.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastRemovalIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRemovalIndex))
 	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
@@ -10284,6 +10323,46 @@ func (m *Create) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ContinuesName = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTruncating", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTruncating = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestoration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15662,6 +15741,25 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRemovalIndex", wireType)
+			}
+			m.LastRemovalIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRemovalIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)

@@ -31,7 +31,7 @@ func (f *fixture) markLostCreate(name string) *metapb.NamespaceResult {
 }
 
 func (f *fixture) createInRoot(name string, continuesName bool) uint64 {
-	result := f.applyWrite(&metapb.Write{Inode: f.index, Create: &metapb.Create{Directory: root, Name: []byte(name), ContinuesName: continuesName}})
+	result := f.applyWrite(&metapb.Write{Inode: f.index, Create: &metapb.Create{Directory: root, Name: []byte(name), ContinuesName: continuesName, IsTruncating: !continuesName}})
 	require.Zero(f.t, result.Errno)
 	return result.Inode
 }
@@ -119,4 +119,25 @@ func TestVersion3IgnoresLostCreates(t *testing.T) {
 	f.index++
 	require.EqualValues(t, syscall.ESTALE, f.state.Apply(f.store, f.index, entry).Operation.GetNamespace().GetErrno())
 	require.False(t, f.isMarked(f.createInRoot("name", true)))
+}
+
+func TestCreateOfVersion3TakesTheMarkOfALostName(t *testing.T) {
+	f := newFixture(t)
+	f.markLostCreate("name")
+	require.True(t, f.isMarked(f.applyWrite(&metapb.Write{Inode: f.index, Create: &metapb.Create{Directory: root, Name: []byte("name")}}).Inode))
+}
+
+func TestRestorationUndoesNoRemoval(t *testing.T) {
+	f := newFixture(t)
+	restore := func(name string, token uint64) syscall.Errno {
+		create := &metapb.Create{Directory: root, Name: []byte(name), IsRestoration: true}
+		return syscall.Errno(f.applyWrite(&metapb.Write{Inode: f.index, Create: create, Fence: &metapb.WriteFence{Token: token}}).Errno)
+	}
+	require.Zero(t, f.changeEntry("earlier", f.createInRoot("earlier", false), 0))
+	token := volume.GetFirstWriteToken(f.index)
+	file := f.createInRoot("removed", false)
+	require.Zero(t, restore("earlier", token))
+	require.Equal(t, syscall.EEXIST, restore("removed", token))
+	require.Zero(t, f.changeEntry("removed", file, 0))
+	require.Equal(t, syscall.ECANCELED, restore("removed", token))
 }

@@ -8,9 +8,10 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// An accepted create that is lost leaves no inode for the mark of its writes. Had it applied, a later open without O_TRUNC or O_EXCL
-// would have found its file. So the file that such an open creates continues the name, and takes the mark, whichever applies first.
-// Any other file under that name has replaced the lost content, and stays unmarked.
+// An accepted create that is lost leaves no inode for the mark of its writes. Its client restores it as an empty file if the name
+// is absent and cannot have been removed since. Otherwise the mark follows the name: had the create applied, a later open
+// without O_TRUNC or O_EXCL would have found its file. So the file that such an open creates continues the name, and takes the mark,
+// whichever applies first. Any other file under that name has replaced the lost content, and stays unmarked.
 
 // IsLostCreateMark reports whether write is only a mark, and names the create of its inode.
 func IsLostCreateMark(version volume.ClusterVersion, write *metapb.Write) bool {
@@ -40,9 +41,15 @@ func (m *mutation) findContinuingFile(lost *metapb.Create, result *metapb.Namesp
 	return nil, syscall.EEXIST
 }
 
+// mayRestoreRemovedName applies Create.is_restoration.
+func (m *mutation) mayRestoreRemovedName(directory *inodeRecord, write *metapb.Write) bool {
+	return write.Create.IsRestoration && volume.GetFirstWriteToken(directory.LastRemovalIndex) > write.Fence.GetToken()
+}
+
 // continueName applies Create.continues_name to the new file.
 func (m *mutation) continueName(file *inodeRecord, create *metapb.Create) {
-	if file.ContinuesName = create.ContinuesName && m.Version.HasAcceptedCreates(); file.ContinuesName && m.IsNameLost {
+	file.ContinuesName = create.ContinuesName && m.Version.HasAcceptedCreates()
+	if m.IsNameLost && !create.IsTruncating && !create.IsExclusive {
 		// Every truncation of the file follows the lost changes.
 		m.setLostWrites(file, 0)
 	}

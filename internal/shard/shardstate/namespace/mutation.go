@@ -116,6 +116,9 @@ func (m *mutation) accountEntry(directory *inodeRecord, oldType, newType uint32)
 	if newType != 0 {
 		directory.EntryCount++
 	}
+	if oldType != 0 && newType == 0 && m.Version.HasAcceptedCreates() {
+		directory.LastRemovalIndex = m.Index
+	}
 	if posix.IsDirectory(oldType) {
 		directory.Attributes.LinkCount--
 	}

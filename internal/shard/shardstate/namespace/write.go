@@ -220,6 +220,9 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 		}
 		return writeTarget{file: file}, errno
 	}
+	if m.mayRestoreRemovedName(directory, write) {
+		return writeTarget{}, syscall.ECANCELED
+	}
 	if m.isInodeInUse(volume.InodeID(write.Inode)) {
 		return writeTarget{}, syscall.EINVAL
 	}

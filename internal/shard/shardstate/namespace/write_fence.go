@@ -110,6 +110,7 @@ func (m *mutation) accountCreate(directory *inodeRecord, write *metapb.Write) {
 	isEarlierCreate := write.Fence.GetIsBuffered() && explicit.GetToken() > write.Fence.GetToken() &&
 		!isEarlier(directory.Attributes.ChangeTime, write.Attributes.GetAccessTime())
 	isEarlierCreate = isEarlierCreate || m.AcceptanceIndex != 0 && explicit.GetToken() > volume.GetFirstWriteToken(m.AcceptanceIndex)
+	isEarlierCreate = isEarlierCreate || write.Create.IsRestoration && m.Version.HasAcceptedCreates() && explicit.GetToken() > write.Fence.GetToken()
 	m.accountEntry(directory, 0, syscall.S_IFREG)
 	if isEarlierCreate {
 		directory.LastChange, directory.Attributes.ModifyTime = explicit, modifyTime

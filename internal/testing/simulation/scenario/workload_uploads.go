@@ -86,7 +86,7 @@ func (uploads *uploadWorkload) change(ctx context.Context, caller *actor) error 
 	if closeErr != nil {
 		waitForSession(ctx, caller, directory)
 		if attributes, err := caller.Resolve(ctx, path); errors.Is(err, syscall.ENOENT) || err == nil && attributes.Inode != file.Handle().Inode() {
-			caller.run.outcome.Counts["lost create"]++
+			caller.run.outcome.Counts["lost create without a file"]++
 		}
 	}
 	if err := appendContent(ctx, caller, path, content[firstSize:]); err != nil {
