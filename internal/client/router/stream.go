@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
@@ -228,6 +229,8 @@ func (stream *stream) sendFrames(connection metapb.Metadata_AttachClient) {
 		case <-stream.ctx.Done():
 			return
 		}
+		// One frame from the node often causes an acknowledgement and a request, on two goroutines. They then share a frame.
+		runtime.Gosched()
 		stream.session.mu.Lock()
 		requests := stream.queuedRequests
 		frame := &metapb.ClientFrame{Attach: token, Region: region, AcknowledgedInvalidations: stream.queuedAcknowledgements, Heartbeat: stream.queuedHeartbeat}
