@@ -20,6 +20,8 @@ const (
 	requestCost = 8
 	// A directory is hot once the lack of its listing's lease has cost hotCost such checks since its entries last changed.
 	hotCost = 8 * requestCost
+	// maxSkippedUseCount bounds the uses of a changing directory that do not count toward the next request for its lease.
+	maxSkippedUseCount = 15 * requestCost
 )
 
 // directoryHistory is what the client has recently seen of a directory. It affects speed only, so recalls leave it alone.
@@ -37,6 +39,10 @@ type directoryHistory struct {
 	outdatedUseCount int
 	// refreshTime is when that count last reached its limit.
 	refreshTime time.Time
+	// refreshedVersion was contentVersion at refreshTime.
+	refreshedVersion uint64
+	// skippedUseCount is how many uses after refreshTime are not counted. remainingSkipCount of them have yet to come.
+	skippedUseCount, remainingSkipCount int
 	// unleasedCost is what the lack of the listing's lease has cost since a fact first had contentVersion.
 	unleasedCost   int
 	contentVersion uint64
@@ -116,13 +122,22 @@ func (cache *Cache) RecordUnleasedRequest(directory volume.InodeID) (isHot bool)
 
 // RecordOutdatedUse notes a use of the directory's attributes without current times. It reports
 // true once such uses have cost as much as a request, and then counts none of them for busyDuration.
+// While each request finds other entries than the last one, it waits twice as many uses: a lease would be refused or recalled.
 func (cache *Cache) RecordOutdatedUse(directory volume.InodeID) (isRefreshDue bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	history, now := cache.useHistoryLocked(directory), time.Now()
+	if history.remainingSkipCount > 0 {
+		history.remainingSkipCount--
+		return false
+	}
 	history.unleasedCost++
 	if isRefreshDue = now.Sub(history.refreshTime) >= busyDuration && countUpTo(&history.outdatedUseCount, requestCost); isRefreshDue {
-		history.refreshTime = now
+		history.skippedUseCount = min(2*history.skippedUseCount+requestCost, maxSkippedUseCount)
+		if history.refreshTime.IsZero() || history.refreshedVersion == history.contentVersion {
+			history.skippedUseCount = 0
+		}
+		history.refreshTime, history.refreshedVersion, history.remainingSkipCount = now, history.contentVersion, history.skippedUseCount
 	}
 	return isRefreshDue
 }
