@@ -75,7 +75,7 @@ func newServer(device *fusedev.Device, timer *fusedev.ExpiryTimer, fileSystem *f
 			PanicHandler: func(value any) fuse.Status { panic(value) },
 		},
 		activated:    make(chan struct{}, 1),
-		scaler:       fusedev.NewProcessorScaler(device),
+		scaler:       fusedev.NewProcessorScaler(device, fileSystem.cache.pins.hasNodes.Load),
 		disconnected: disconnected,
 		disconnect:   sync.OnceFunc(func() { close(disconnected) }),
 		workers:      make(map[*worker]struct{}),

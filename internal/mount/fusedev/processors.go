@@ -31,6 +31,8 @@ type ProcessorScaler struct {
 	getCPUTime        func() time.Duration
 	setProcessorCount func(int) int
 	maxCount          int
+	// mayBlock reports whether requests are likely to block in system calls.
+	mayBlock func() bool
 	// windowStart is nil if the user has set GOMAXPROCS.
 	windowStart atomic.Pointer[time.Time]
 
@@ -39,12 +41,17 @@ type ProcessorScaler struct {
 	isScaled bool
 	// busyTime is the end of the last window above lowLoad.
 	busyTime time.Time
+	monitor  monitorPacer
 }
 
 // NewProcessorScaler sets GOMAXPROCS to 1, unless the user has set it. The time in which device polls counts as idle.
-func NewProcessorScaler(device *Device) *ProcessorScaler {
+// While mayBlock reports true, a system call that blocks gives up its processor at once.
+func NewProcessorScaler(device *Device, mayBlock func() bool) *ProcessorScaler {
 	getCPUTime := func() time.Duration { return getProcessCPUTime() - time.Duration(device.poller.polledTime.Load()) }
-	scaler := &ProcessorScaler{getCPUTime: getCPUTime, setProcessorCount: runtime.GOMAXPROCS, maxCount: min(runtime.NumCPU(), maxProcessorCount)}
+	scaler := &ProcessorScaler{
+		getCPUTime: getCPUTime, setProcessorCount: runtime.GOMAXPROCS, maxCount: min(runtime.NumCPU(), maxProcessorCount),
+		mayBlock: mayBlock, monitor: newMonitorPacer(),
+	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		scaler.start(time.Now())
 	}
@@ -79,6 +86,7 @@ func (scaler *ProcessorScaler) Adjust(now time.Time) {
 	cpuTime := scaler.getCPUTime()
 	load := float64(cpuTime-scaler.cpuTime) / float64(now.Sub(*start))
 	scaler.cpuTime = cpuTime
+	scaler.monitor.adjustSlack(now, load > lowLoad || scaler.isScaled || scaler.mayBlock())
 	if load > monitoredLoad {
 		wakeMonitorThread()
 	}

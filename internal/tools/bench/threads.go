@@ -2,14 +2,12 @@ package bench
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"os"
 	"runtime"
 	"runtime/debug"
-	"strconv"
 	"sync"
 	"time"
+
+	"github.com/kivane/kivo/internal/process/sysmon"
 )
 
 const (
@@ -39,7 +37,7 @@ func newThreadPolicy(assigned assignment) *threadPolicy {
 	if assigned.Targets[0].MountPath == "" || config.Workload == "bulk" {
 		return policy
 	}
-	if policy.isBlocking = slowDownMonitor() == nil; policy.isBlocking {
+	if policy.isBlocking = sysmon.SetTimerSlack(monitorTimerSlack) == nil; policy.isBlocking {
 		runtime.GOMAXPROCS(2 * spareProcessorCount)
 		debug.SetGCPercent(blockingGCPercent)
 	} else {
@@ -47,20 +45,6 @@ func newThreadPolicy(assigned assignment) *threadPolicy {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+int(config.Rate/float64(config.ProcessCount)/requestsPerProcessor)))
 	}
 	return policy
-}
-
-// slowDownMonitor sets the timer slack of the monitor, which is the first thread that the runtime starts. It needs CAP_SYS_NICE.
-func slowDownMonitor() error {
-	directory, err := os.Open("/proc/self/task")
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	threads, err := directory.Readdirnames(2) // Linux lists them in the order of their creation.
-	if len(threads) < 2 {
-		return errors.Join(fmt.Errorf("the process has %d threads, expected at least 2", len(threads)), err)
-	}
-	return os.WriteFile("/proc/"+threads[1]+"/timerslack_ns", strconv.AppendInt(nil, monitorTimerSlack.Nanoseconds(), 10), 0)
 }
 
 // newTimer is called once by each worker.
