@@ -51,7 +51,7 @@ func startBenchmarkCluster(b *testing.B) *client.Client {
 	return admin
 }
 
-// BenchmarkCreateTenant reports the rate at which a tree of b.N files, with 100 in each directory, is labelled. Run it with -benchtime 200000x.
+// BenchmarkCreateTenant reports the rate at which a tree of b.N files, with 100 in each directory, is labelled. Run it with -benchtime 50000x.
 func BenchmarkCreateTenant(b *testing.B) {
 	if b.N == 1 {
 		return // The trial run would only repeat the setup.
