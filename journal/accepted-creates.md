@@ -53,6 +53,9 @@ A mount of version 3 still asks by name. It gets a lease that its create binds t
 
 ## Costs
 
-- `rmdir`, `chmod`, `chown` and `utimes` of a directory need its right, which is one more round trip from another region.
+- `rmdir`, `chmod`, `chown` and `utimes` of a directory need its right, which is one more round trip from another region. No way to remove it was built:
+  - An `rmdir` cannot be decided before the owner has reported its accepted creates. Acquiring the right with the removal of a directory's last name would hide that trip from `rm -r`,
+    but a spool's consumers would then cost its producers their acceptance for 10 s.
+  - `utimes` has a fence at apply already. But the leader confirms it before it applies it, and a create that it accepted in between would leave the directory's mtime unchanged.
 - A region that adds a name to another's directory less often than every 10 s acquires the right each time. The owner's creates take two round trips for those 10 s.
 - A file that is opened `O_RDWR` is watched by a request after its create commits. The mount keeps the write lease until then, so that no other mount's save is missed.

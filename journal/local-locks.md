@@ -86,6 +86,8 @@ The worst p50 of three runs that alternated with `66584f3`, on a shared 32-core 
 | After, from 24 to 28 s (one run) | 34 / 35 / 75 |
 
 West retains the directory while the files are created, and europe's commits take 90 ms until their cost has used up that balance.
+Other regions' retained leases could omit a delegated file from its next write on, as they omit an unsaved one. That was not built: a file that one region updates under a lock and all others read,
+such as a cache file, would lose its local reads.
 
 **Cost.** The first lock of another region on a delegated file waits for the yield: up to three more trips, at most once a minute per file. When a region is cut off, the files that
 it locked within the last minute are frozen for up to 10 s, where a logged lock blocked only those of the last second. Each delegation ends with one more entry.
