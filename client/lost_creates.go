@@ -22,16 +22,19 @@ func (inodes *InodeClient) checkLostName(ctx context.Context, name txn.Name) err
 // the directory of name, because its program may have made that directory again.
 func (inodes *InodeClient) adoptLostCreate(ctx context.Context, name volume.Key) error {
 	creates := inodes.writes.LostCreates()
-	lost := creates.FindByLastComponent(name.Name)
-	if lost == nil || creates.FindByName(name) != nil {
+	if creates.FindByName(name) != nil {
 		return nil
 	}
-	directory, err := inodes.GetAttributes(ctx, Inode(lost.Name.Inode))
-	if errors.Is(err, syscall.ESTALE) || err == nil && directory.LinkCount == 0 {
-		creates.MoveToDirectory(lost, name.Inode)
-		return nil
+	for _, lost := range creates.ListByLastComponent(name.Name) {
+		directory, err := inodes.GetPermissions(ctx, Inode(lost.Name.Inode))
+		if err != nil && !errors.Is(err, syscall.ESTALE) {
+			return err
+		}
+		if directory.LinkCount == 0 && creates.MoveToDirectory(lost, name.Inode) {
+			break
+		}
 	}
-	return err
+	return nil
 }
 
 // endLostName follows a call that has removed the entry name, or has given it another inode.

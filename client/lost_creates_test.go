@@ -96,7 +96,8 @@ func TestLostCreateOutlastsItsDirectory(t *testing.T) {
 		loseCreates(cluster, europe, directory, func() { require.NoError(t, east.Remove(t.Context(), "directory")) }, "file")
 		require.NoError(t, europe.Mkdir(t.Context(), "directory", 0o755))
 		europe.appendSecondPart("directory/file")
-		europe.requireUnpublishable("directory/file")
+		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(t.Context(), "directory/file", "published")))
+		require.NoError(t, europe.Rename(t.Context(), "directory/file", "published"), "the new directory may be unrelated")
 	})
 }
 

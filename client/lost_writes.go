@@ -100,6 +100,9 @@ func (inodes *InodeClient) IsSettled(inode Inode) bool {
 // HasLostWrites reports whether buffered changes of the file were lost since the open. It stays usable after Release.
 func (handle *Handle) HasLostWrites() bool { return handle.descriptor.Err() != nil }
 
+// HasReadLostAppends reports whether the handle has read appends that were then lost. Its reads fail from then on.
+func (handle *Handle) HasReadLostAppends() bool { return handle.descriptor.HasReadLostAppends() }
+
 // reportLossesBelow precedes the move of the entry name. A directory that is moved publishes the files below it.
 func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name) error {
 	if err := inodes.checkLostName(ctx, name); err != nil || !inodes.writes.HasUnsyncedLosses() {

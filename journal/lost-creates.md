@@ -62,6 +62,9 @@ That proof fails in a directory from which other names are removed, as by concur
 is refused once, since its program may have taken the absence for a first part. A listing still lacks the file.
 The other two failures were a directory's `fsync` that missed a create lost with its daemon, and a mark that was dropped with its directory.
 
+A third round found that a tenant's session cannot reuse its predecessor's inode number, so its restoration takes a new one. It also found that a removed directory is only half covered:
+the mount does not know where that directory was, and refuses the next file of the name anywhere. An exact answer needs the shard to record the positions of the directories that are removed during an expiry, which was not built.
+
 ## Checks
 
 - `model/lost_creates.pml` holds in 1,113 states, and each of its 6 planted mistakes is caught.

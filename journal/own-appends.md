@@ -105,4 +105,6 @@ Two rules avoid cycles of waits. A blocked change gets no position in the inode'
 And another mount's pin is blocked too: its fence would refuse the follower's appends, while its own write-back waited for them.
 A blocked operation is repeated every 200 ms, so a withdrawal repeats it at once.
 
+An independent test lost no append in 56 cases. It found that a reader of lost appends resumed after a restart of the daemon, so its slot now records that.
+
 An append and its read took 0.36 / 0.32 / 0.35 ms at p50 in one run on a dev cluster, at a load average above 500. The simulation made 14,387 predicted reads in 150 seeds that ran mostly this workload, and all passed.

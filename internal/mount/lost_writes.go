@@ -146,7 +146,12 @@ func (table *fileTable) getDirtyFiles() (dirty []*openFile) {
 // settleFiles cleans the slots of the files for which isSettled holds, and returns the number of dirty ones that remain.
 func (table *fileTable) settleFiles(isSettled func(*openFile) bool) (dirtyCount int) {
 	for _, file := range table.getDirtyFiles() {
-		if !file.settle(isSettled) {
+		// While a slot is dirty, the next daemon fails all descriptors of its file. Afterwards only those with IsLost.
+		hadLostWrites := file.hasLostWrites()
+		if hadLostWrites && file.slot.IsDirty.Load() {
+			table.recordLostReads(file.inode)
+		}
+		if !file.settle(func(file *openFile) bool { return isSettled(file) && file.hasLostWrites() == hadLostWrites }) {
 			dirtyCount++
 		}
 	}
@@ -162,6 +167,28 @@ func (table *fileTable) settleFiles(isSettled func(*openFile) bool) (dirtyCount 
 	return dirtyCount
 }
 
+func (file *openFile) hasLostWrites() bool {
+	handle := file.handle.Load()
+	return handle != nil && handle.HasLostWrites()
+}
+
+// recordLostReads makes the next daemon fail the descriptors of inode that have read lost appends, as this one does.
+func (table *fileTable) recordLostReads(inode client.Inode) {
+	for _, reader := range table.getAll() {
+		if handle := reader.handle.Load(); reader.inode == inode && handle != nil && handle.HasReadLostAppends() {
+			reader.recordLoss()
+		}
+	}
+}
+
+func (file *openFile) recordLoss() {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if !file.isSlotFreed {
+		file.slot.IsLost.Store(true)
+	}
+}
+
 // settle cleans the slot, and reports whether it could.
 func (file *openFile) settle(isSettled func(*openFile) bool) bool {
 	file.mu.Lock()
@@ -173,7 +200,7 @@ func (file *openFile) settle(isSettled func(*openFile) bool) bool {
 		return false
 	}
 	// Under a later daemon, fsync and close must still report the loss.
-	if handle := file.handle.Load(); handle != nil && handle.HasLostWrites() {
+	if file.hasLostWrites() {
 		file.slot.IsLost.Store(true)
 	}
 	cleanSlot(file.slot)
@@ -203,11 +230,7 @@ func (fileSystem *fileSystem) markLostWrites(file *openFile) {
 	// The kernel writes a page back through any descriptor, and only those with a handle learn of the loss from the client.
 	for _, other := range fileSystem.files.getAll() {
 		if other.inode == file.inode && other.isWritable() && other.handle.Load() == nil {
-			other.mu.Lock()
-			if !other.isSlotFreed {
-				other.slot.IsLost.Store(true)
-			}
-			other.mu.Unlock()
+			other.recordLoss()
 		}
 	}
 }

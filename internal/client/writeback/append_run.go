@@ -162,3 +162,10 @@ func (descriptor *Descriptor) CheckRead() error {
 	}
 	return nil
 }
+
+// HasReadLostAppends reports whether CheckRead fails. It includes every loss that Err has returned.
+func (descriptor *Descriptor) HasReadLostAppends() bool {
+	descriptor.file.mu.Lock()
+	defer descriptor.file.mu.Unlock()
+	return descriptor.hasReadMovedAppends.Load()
+}

@@ -3,6 +3,7 @@ package writeback
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -29,8 +30,8 @@ type LostCreate struct {
 	holder volume.InodeID
 	// hasHadHolder is set by the first such inode. Until then a program may take the name for one that it has not used.
 	hasHadHolder atomic.Bool
-	// isRecreated is set by a create with O_TRUNC or O_EXCL before that. The next refusal then ends the LostCreate.
-	isRecreated atomic.Bool
+	// isRefusedOnce is set if the holder may be complete, as after a create with O_TRUNC before that. The next refusal ends the LostCreate.
+	isRefusedOnce atomic.Bool
 }
 
 // LostCreates indexes the lost creates of a client. Its mutex is a leaf. Without a lost create no query takes it.
@@ -40,8 +41,8 @@ type LostCreates struct {
 	mu                sync.Mutex
 	byName            map[volume.Key]*LostCreate
 	byInode, byHolder map[volume.InodeID]*LostCreate
-	// byLastComponent has the latest lost create with each name, in any directory.
-	byLastComponent map[string]*LostCreate
+	// byLastComponent has the lost creates with each name, in any directory, oldest first.
+	byLastComponent map[string][]*LostCreate
 	// unmarked holds the lost creates whose marks are pending.
 	unmarked map[*LostCreate]struct{}
 	// refusedListings has the directories whose next listing fails, each with the directory at or above it whose move has failed.
@@ -51,7 +52,7 @@ type LostCreates struct {
 func newLostCreates() *LostCreates {
 	return &LostCreates{
 		byName: map[volume.Key]*LostCreate{}, byInode: map[volume.InodeID]*LostCreate{}, byHolder: map[volume.InodeID]*LostCreate{},
-		byLastComponent: map[string]*LostCreate{}, unmarked: map[*LostCreate]struct{}{}, refusedListings: map[volume.InodeID]volume.InodeID{},
+		byLastComponent: map[string][]*LostCreate{}, unmarked: map[*LostCreate]struct{}{}, refusedListings: map[volume.InodeID]volume.InodeID{},
 	}
 }
 
@@ -59,36 +60,40 @@ func newLostCreates() *LostCreates {
 func (table *Table) LostCreates() *LostCreates { return table.lostCreates }
 
 // add supersedes an earlier lost create of the same name.
-func (creates *LostCreates) add(record CreateRecord, inode volume.InodeID, isUnmarked bool) {
+func (creates *LostCreates) add(record CreateRecord, inode volume.InodeID, isUnmarked bool) *LostCreate {
 	creates.remove(creates.FindByName(record.Name))
 	creates.mu.Lock()
 	defer creates.mu.Unlock()
 	added := &LostCreate{CreateRecord: record, Inode: inode}
-	creates.byName[record.Name], creates.byInode[inode], creates.byLastComponent[record.Name.Name] = added, added, added
+	creates.byName[record.Name], creates.byInode[inode] = added, added
+	creates.byLastComponent[record.Name.Name] = append(creates.byLastComponent[record.Name.Name], added)
 	if isUnmarked {
 		creates.unmarked[added] = struct{}{}
 	}
 	creates.count.Store(int64(len(creates.byName)))
+	return added
 }
 
-// remove accepts nil, and a create that has been removed.
-func (creates *LostCreates) remove(lost *LostCreate) {
+// remove reports false for nil, and for a create that has been removed.
+func (creates *LostCreates) remove(lost *LostCreate) (isRemoved bool) {
 	if lost == nil {
-		return
+		return false
 	}
 	creates.mu.Lock()
 	defer creates.mu.Unlock()
-	if creates.byName[lost.Name] == lost {
+	if isRemoved = creates.byName[lost.Name] == lost; isRemoved {
 		creates.setHolderLocked(lost, 0)
 		delete(creates.byName, lost.Name)
 		delete(creates.byInode, lost.Inode)
 		delete(creates.refusedListings, lost.Name.Inode)
 		delete(creates.unmarked, lost)
-		if creates.byLastComponent[lost.Name.Name] == lost {
+		others := slices.DeleteFunc(creates.byLastComponent[lost.Name.Name], func(other *LostCreate) bool { return other == lost })
+		if creates.byLastComponent[lost.Name.Name] = others; len(others) == 0 {
 			delete(creates.byLastComponent, lost.Name.Name)
 		}
 		creates.count.Store(int64(len(creates.byName)))
 	}
+	return isRemoved
 }
 
 func (creates *LostCreates) setHolderLocked(lost *LostCreate, holder volume.InodeID) {
@@ -122,17 +127,26 @@ func (creates *LostCreates) listUnmarked(key volume.Key) (inodes []volume.InodeI
 	return inodes
 }
 
-// FindByLastComponent returns the latest lost create of name in any directory, or nil.
-func (creates *LostCreates) FindByLastComponent(name string) *LostCreate {
-	return findLostCreate(creates, creates.byLastComponent, name)
+// ListByLastComponent returns the lost creates of name in all directories, oldest first.
+func (creates *LostCreates) ListByLastComponent(name string) []*LostCreate {
+	if creates.count.Load() == 0 {
+		return nil
+	}
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	return slices.Clone(creates.byLastComponent[name])
 }
 
-// MoveToDirectory makes lost, whose directory has been removed, a lost create in directory.
-func (creates *LostCreates) MoveToDirectory(lost *LostCreate, directory volume.InodeID) {
+// MoveToDirectory makes lost, whose directory has been removed, a lost create in directory. It reports false if lost has ended.
+// That directory may be an unrelated one, so the first refusal ends it.
+func (creates *LostCreates) MoveToDirectory(lost *LostCreate, directory volume.InodeID) bool {
 	record := lost.CreateRecord
 	record.Name.Inode = directory
-	creates.remove(lost)
-	creates.add(record, lost.Inode, false)
+	if !creates.remove(lost) {
+		return false
+	}
+	creates.add(record, lost.Inode, false).isRefusedOnce.Store(true)
+	return true
 }
 
 func findLostCreate[Key comparable](creates *LostCreates, index map[Key]*LostCreate, key Key) *LostCreate {
@@ -209,14 +223,14 @@ func (table *Table) noteCreate(lost *LostCreate, holder volume.InodeID, continue
 	case !continuesName && lost.hasHadHolder.Load():
 		table.EndLostCreate(lost)
 	default:
-		lost.isRecreated.Store(!continuesName)
+		lost.isRefusedOnce.CompareAndSwap(false, !continuesName)
 		table.lostCreates.NoteHolder(lost.Name, holder)
 	}
 }
 
 // RefusePublication returns the error of a rename or link of the file under the name of lost, or nil if lost is nil.
 func (table *Table) RefusePublication(lost *LostCreate) error {
-	if lost != nil && lost.isRecreated.Load() {
+	if lost != nil && lost.isRefusedOnce.Load() {
 		table.EndLostCreate(lost)
 	}
 	return lost.Err()

@@ -136,11 +136,8 @@ func (table *Table) markLostCreate(session *router.Session, lost *LostCreate, ma
 	result, err := table.executeWrite(context.Background(), session, mark)
 	switch errno := syscall.Errno(result.GetErrno()); {
 	case errno == syscall.ENOENT && mark.Fence != nil:
-		create := mark.LostCreate.CloneVT()
-		create.Mode, create.Uid, create.Gid, create.IsRestoration = lost.Mode, lost.UID, lost.GID, true
 		// After any refusal the shard keeps the name recorded as lost.
-		restoration := &metapb.Write{Inode: mark.Inode, Create: create, Fence: mark.Fence, MarksLostWrites: true}
-		if result, err = table.executeWrite(context.Background(), session, restoration); err != nil && result == nil {
+		if result, err = table.restoreCreate(session, lost, mark.Fence); err != nil && result == nil {
 			return err
 		}
 	case err != nil && errno != syscall.ENOENT && errno != syscall.EEXIST:
@@ -153,6 +150,25 @@ func (table *Table) markLostCreate(session *router.Session, lost *LostCreate, ma
 		table.lostCreates.noteMark(lost)
 	}
 	return nil
+}
+
+// restoreCreate creates the file of lost, empty and marked. fence is that of its lease. It returns as executeWrite does.
+func (table *Table) restoreCreate(session *router.Session, lost *LostCreate, fence *metapb.WriteFence) (*metapb.NamespaceResult, error) {
+	createInode := func(inode volume.InodeID) (*metapb.NamespaceResult, error) {
+		create := &metapb.Create{
+			Directory: uint64(lost.Name.Inode), Name: []byte(lost.Name.Name), Mode: lost.Mode, Uid: lost.UID, Gid: lost.GID, IsRestoration: true,
+		}
+		return table.executeWrite(context.Background(), session, &metapb.Write{Inode: uint64(inode), Create: create, Fence: fence, MarksLostWrites: true})
+	}
+	if result, err := createInode(lost.Inode); result != nil || err != nil {
+		return result, err
+	}
+	// The session of a tenant may use only its own inode numbers.
+	inode, err := session.NewInode(context.Background(), lost.Inode.Shard())
+	if err != nil {
+		return nil, err
+	}
+	return createInode(inode)
 }
 
 // storedMark is what the shard knows of a file's lost writes.
