@@ -12,7 +12,7 @@ A fetched value is installed only if its key has no record and no flush has fini
 
 | Option (all but the last by reasoning) | Verdict |
 |---|---|
-| Abort a request at its first miss, and run it again | Reads count toward the lease policy and take read barriers on the way, and apply cannot be aborted. |
+| Abort a request at its first miss, and run it again | A read changes the counters of the lease policy on the way, and apply cannot be aborted. |
 | Read the same keys beforehand, only to warm Pebble's block cache | Every request would read Pebble, hot ones included, and cold ones twice. Point reads were 12% of a large node's CPU time. |
 | Always preload | A miss that Pebble answers from memory takes less than the goroutine that would hide it. |
 | **Preload while reads average over 60 µs** | Chosen. Otherwise a request pays one atomic load, and a miss two clock readings. |
