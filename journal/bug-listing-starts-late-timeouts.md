@@ -12,6 +12,8 @@ A listing of that directory had begun before the pause, and returned 0.2 s befor
   and gets none after a change of size or mtime (`node.addName`). `CREATE`, `MKDIR`, `LINK` and the others give the name no timeout.
 - **Test.** The script `slow_listing_revives_replaced_name`.
 - **Cost.** One `LOOKUP` for each listed entry that a program then uses, as for any name a second later. A listing alone no longer creates kernel inodes.
+  On 20,000 files from west, the first `ls -lR` went from 2.1 to 2.8 s, the second from 6.3 to 8.7 s, `du` from 4.5 to 5.9 s, and `find` from 0.17 to 0.03 s.
+  That is one pair of runs on an idle 32-core machine. In two more its host took much of the CPU time, and `ls -lR` took 5 to 21 s with either build.
 
 | Option (reasoned) | Why not |
 |---|---|

@@ -18,4 +18,6 @@
 - **Lost write leases are not excused.** A restarted node took 8 s to catch up, so the next partition left no quorum, and `close` failed with `EIO` on a mount without a fault.
   Promise 1 allows that, and the check does not. With less than about 1.5 cores the test can therefore still fail.
 
+Of ten later runs with three or four clusters on four cores, nine passed, and the other found the failed fault above. None had a stall over 21 s, so only unit tests have reached the new rule for renames.
+
 **Wrong guesses:** the in-session check, creates that return at their commit, and the router's failover rule. No violation involved the first two.
