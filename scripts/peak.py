@@ -104,6 +104,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"the fault starts at second {FAULT_START_SECOND}: --fault-seconds must be at least 1, and end it before --duration")
     if os.geteuid() != 0:
         parser.error("mounting requires root")
+    if not arguments.kivo.is_file():
+        parser.error(f"--kivo is {arguments.kivo}, which is not a file: run make build")
     arguments.rate = arguments.rate or round(arguments.clients * PEAK_RATE_PER_MOUNT)
     arguments.kivo = arguments.kivo.resolve()
     return arguments
