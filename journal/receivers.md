@@ -1,7 +1,7 @@
 # Receivers on the node's workers
 
 **Problem.** Nodes spent about 410 µs per request at a third of the peak, against a goal of 150. Each stream had a goroutine, so most messages woke a
-thread, ran with cold caches, and made a second `read` to find the socket empty. This design saves 9 to 15%. **The goal is still missed**, at about 350 µs.
+thread, ran with cold caches, and made a second `read` to find the socket empty. This design saves 7 to 11% there, and costs a lightly loaded node more. **The goal is still missed**, at about 380 µs.
 
 ## Roofline
 
@@ -46,11 +46,28 @@ data on tmpfs. Variants of one build alternated. A save still took two commits, 
 | The same with 0.25 ms, and the mesh's receivers too | 370†, 359, 328 | 72†, 71, 70; 92†, 85, 86 | 2†, 2, 2; 12†, 8, 7 |
 | The same with 0.25 ms, and `GOMAXPROCS=5` | 365†, 366, 345 | 70†, 70, 69; 97†, 99, 87 | 2†, 2, 2; 14†, 15, 9 |
 
-- **Saves are no slower, and a read from the node takes up to 1 ms longer at p50**, since its lookup and its chunk can each wait for a poll.
+- **A save takes about as long, and a read from the node takes up to 1 ms longer at p50**, since its lookup and its chunk can each wait for a poll.
 - **The worker pool alone had gained nothing**: the second row imitates a goroutine per task, and is within 1.3% of the first. It pays only now that it has enough work to stay awake.
 - The mesh stays outside. It gains about as much as the longer pause, but Raft's heartbeats would queue behind the clients under overload.
 - Fewer processors saved 12% [before](log-path.md), and nothing now.
 - The switch for slow chunk reads came after these runs. Reads from a real disk were not timed.
+
+### The commit against its parent
+
+`456c706` and `6347a69` alternated on the same kind of machine. A save takes one commit here. The host took 0.05 to 3.2 cores during the first two rows, and more from the new build.
+
+| Load | Measure | Before | After |
+|---|---|---|---|
+| `--api --clients 112`, 8 s | µs per request | 436, 399, 423 | 386, 372, 384 |
+| | Save in east: p50; p99, ms | 40, 36, 38; 118, 58, 67 | 40, 37, 39; 77, 54, 65 |
+| `--clients 14 --churn 0`, 7 s: 2,750 requests/s through mounts | µs per request | 954, 886, 968 | **1,034, 1,120, 1,077** |
+| | Save in east: p50; p99, ms | 35, 35, 35; 69, 69, 69 | 35, 36, 36; 70, 70, 69 |
+| `--workload bulk --api --clients 4 --rate 3 -- --size 64MiB`, 5 s | ms of CPU time per file | 906, 545, 531 | 600, 574, 589 |
+
+- **A lightly loaded node pays 8 to 26% more**, about 0.1 cores. Its workers sleep between messages, so each message wakes the poller and then a worker (inferred).
+  The poller's goroutine could run the first task itself, but then needs a standby in case that blocks. That was not built.
+- **Capacity has not risen.** With three nodes on two cores of a busy host and 9,800 requests/s offered, one run of each build took 200 and 202 µs per request, with no error.
+  A saturated runtime wakes no threads anyway. So half of the 400 µs is the price of spare processors and small batches, and 200 is the work that remains to be cut.
 
 ## What is left
 
