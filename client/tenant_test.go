@@ -371,6 +371,27 @@ func TestQuotaFailsWritesAndLosesNone(t *testing.T) {
 	})
 }
 
+func TestQuotaRefusesNoBufferedWrite(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const offset = 1 << 40
+		ctx, admin := t.Context(), connectAdmin(t, cluster)
+		blog := testclient.ConnectWithOptions(t, testclient.GetOptions(cluster, createTenant(t, cluster, admin, "blog", client.Quota{})))
+		tenant, err := admin.FindTenant(ctx, "blog")
+		require.NoError(t, err)
+		file, err := blog.OpenFile(ctx, "file", os.O_WRONLY|os.O_CREATE, 0o666)
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
+		_, err = file.WriteAt([]byte("a"), offset)
+		require.NoError(t, err)
+		_, err = admin.SetQuota(ctx, tenant, client.Quota{Size: 1 << 20})
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		info, err := admin.Stat(ctx, "blog/file")
+		require.NoError(t, err)
+		assert.EqualValues(t, offset+1, info.Size())
+	})
+}
+
 func TestQuotaLimitsFilesUntilTheyAreCollected(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const limit = 20

@@ -108,9 +108,7 @@ type QuotaShare struct {
 	// The shard's usage may grow to this value. The ceilings of all shards sum to at most limit.
 	Ceiling uint64 `protobuf:"varint,2,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// limit minus the last known usage of the other shards. Growth beyond it fails with EDQUOT, and growth up to it waits for a ceiling.
-	Maximum uint64 `protobuf:"varint,3,opt,name=maximum,proto3" json:"maximum,omitempty"`
-	// Set by the shard: its usage when limit last changed.
-	Baseline      uint64 `protobuf:"varint,4,opt,name=baseline,proto3" json:"baseline,omitempty"`
+	Maximum       uint64 `protobuf:"varint,3,opt,name=maximum,proto3" json:"maximum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,13 +160,6 @@ func (x *QuotaShare) GetCeiling() uint64 {
 func (x *QuotaShare) GetMaximum() uint64 {
 	if x != nil {
 		return x.Maximum
-	}
-	return 0
-}
-
-func (x *QuotaShare) GetBaseline() uint64 {
-	if x != nil {
-		return x.Baseline
 	}
 	return 0
 }
@@ -1027,13 +1018,12 @@ const file_internal_pb_metapb_tenant_proto_rawDesc = "" +
 	"\x04root\x18\x02 \x01(\x06R\x04root\x12\x1b\n" +
 	"\tis_active\x18\x03 \x01(\bR\bisActive\x12+\n" +
 	"\x05bytes\x18\x04 \x01(\v2\x15.kivo.meta.QuotaShareR\x05bytes\x12-\n" +
-	"\x06inodes\x18\x05 \x01(\v2\x15.kivo.meta.QuotaShareR\x06inodes\"r\n" +
+	"\x06inodes\x18\x05 \x01(\v2\x15.kivo.meta.QuotaShareR\x06inodes\"V\n" +
 	"\n" +
 	"QuotaShare\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x18\n" +
-	"\amaximum\x18\x03 \x01(\x04R\amaximum\x12\x1a\n" +
-	"\bbaseline\x18\x04 \x01(\x04R\bbaseline\"\xdc\x01\n" +
+	"\amaximum\x18\x03 \x01(\x04R\amaximum\"\xdc\x01\n" +
 	"\tTenantRow\x125\n" +
 	"\bsettings\x18\x01 \x01(\v2\x19.kivo.meta.TenantSettingsR\bsettings\x12\x1d\n" +
 	"\n" +

@@ -9,16 +9,13 @@ import (
 )
 
 // An operation whose caller still waits must fit the shard's ceiling. One whose call has returned must not fail, so the
-// client buffers only within a WriteAllowance, and apply admits it beyond the ceiling.
+// client buffers only within a WriteAllowance, and apply admits it at any usage.
 const (
 	// An allowance is at most 1/allowanceDivisor of the limit, but that bound lies between these sizes, in bytes.
 	allowanceDivisor                     = 32
 	minAllowanceBound, maxAllowanceBound = 1 << 20, 128 << 20
-	// graceAllowanceCount allowances beyond the limit, a shard refuses buffered growth too. That stops a client that ignores them.
-	graceAllowanceCount = 256
 	// A replica accepts a create before its commit only while the ceiling admits minInodeHeadroom more.
-	// graceInodeCount is for those creates what graceAllowanceCount is for bytes.
-	minInodeHeadroom, graceInodeCount = 128, 1 << 16
+	minInodeHeadroom = 128
 )
 
 func getAllowanceBound(limit uint64) uint64 {
@@ -47,16 +44,6 @@ func (tenants *Tenants) HasInodeHeadroom(label uint64, pendingCount int) bool {
 	return share == nil || row.InodeCount+uint64(pendingCount)+minInodeHeadroom <= share.Ceiling
 }
 
-// setBaseline completes share, which replaces previous. Either may be nil.
-func setBaseline(share, previous *metapb.QuotaShare, usage uint64) {
-	if share == nil {
-		return
-	}
-	if share.Baseline = usage; share.Limit == previous.GetLimit() {
-		share.Baseline = previous.GetBaseline()
-	}
-}
-
 // growth is an upper bound on what an operation adds to the usage of a label.
 type growth struct {
 	label                 uint64
@@ -66,18 +53,18 @@ type growth struct {
 }
 
 // checkQuota fails an operation that exceeds a limit with EDQUOT, and blocks one that only exceeds a ceiling.
+// It does neither to an operation whose call has returned.
 func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errno {
 	if m.Tenants.IsEmpty() {
 		return 0
 	}
 	added := m.estimateGrowth(operation)
 	row := m.Tenants.GetRow(added.label)
-	if row == nil {
+	if row == nil || added.isAccepted {
 		return 0
 	}
-	bytes, inodes := row.Settings.Bytes, row.Settings.Inodes
-	byteErrno := checkShare(bytes, row.ByteCount, added.byteCount, added.isAccepted, graceAllowanceCount*getAllowanceBound(bytes.GetLimit()))
-	inodeErrno := checkShare(inodes, row.InodeCount, added.inodeCount, added.isAccepted, graceInodeCount)
+	byteErrno := checkShare(row.Settings.Bytes, row.ByteCount, added.byteCount)
+	inodeErrno := checkShare(row.Settings.Inodes, row.InodeCount, added.inodeCount)
 	if byteErrno == 0 && inodeErrno == 0 {
 		return 0
 	}
@@ -97,11 +84,9 @@ func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errn
 	return errBlocked
 }
 
-func checkShare(share *metapb.QuotaShare, usage, added uint64, isAccepted bool, grace uint64) syscall.Errno {
+func checkShare(share *metapb.QuotaShare, usage, added uint64) syscall.Errno {
 	switch total := usage + added; {
 	case share == nil || added == 0 || total <= share.Ceiling:
-		return 0
-	case isAccepted && total <= max(share.Limit, share.Baseline)+grace:
 		return 0
 	case total <= share.Maximum:
 		return errBlocked

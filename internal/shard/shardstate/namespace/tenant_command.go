@@ -49,8 +49,6 @@ func ApplyTenantCommand(ctx *Context, store kv.Writer, command *metapb.TenantCom
 
 func (m *mutation) applyTenantSettings(settings *metapb.TenantSettings) *metapb.TenantRow {
 	row := m.editTenantRow(settings.Id, m.Tenants.GetRow(settings.Id))
-	setBaseline(settings.Bytes, row.Settings.GetBytes(), row.ByteCount)
-	setBaseline(settings.Inodes, row.Settings.GetInodes(), row.InodeCount)
 	row.Settings, row.ByteDemand, row.InodeDemand = settings, 0, 0
 	m.saveTenantRow(row)
 	return row
