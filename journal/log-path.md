@@ -75,4 +75,4 @@ Shares of the profile at a third of the peak, of which the kernel has 36%.
 
 Go wakes one thread for each goroutine that a packet readies while a processor is idle. Avoiding that takes one goroutine that polls all client streams at an interval, and hands
 them over when a handler blocks. It might gain 15% (estimated), and would add half its interval to every lookup on a busy node.
-[That is built now](receivers.md).
+[That was built](receivers.md), and raised no capacity.

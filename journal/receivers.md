@@ -3,6 +3,8 @@
 **Problem.** Nodes spent about 410 µs per request at a third of the peak, against a goal of 150. Each stream had a goroutine, so most messages woke a
 thread, ran with cold caches, and made a second `read` to find the socket empty. This design saves 7 to 11% there, and costs a lightly loaded node more. **The goal is still missed**, at about 380 µs.
 
+**It is not adopted.** It raised no node's capacity, added up to 1 ms to a save and a read, and ran outside the simulation. [receivers.patch](receivers.patch) applies to `6347a69`.
+
 ## Roofline
 
 In `perf` profiles of all three nodes on a busy host, the kernel had 30 to 39%. At 11,000 requests/s, before this change:
@@ -42,7 +44,7 @@ data on tmpfs. Variants of one build alternated. A save still took two commits, 
 | Before, but every task wakes a worker at once | 422†, 407, 397 | 72†, 70, 69; 109†, 84, 88 | 1†, 1, 1; 14†, 9, 8 |
 | Coroutines, no pause | 395†, 387†, 361 | 72†, 71†, 70; 113†, 93†, 85 | 2†, 2†, 2; 29†, 15†, 9 |
 | And chunk reads, with a pause of 0.25 ms | 385, 378, 357 | 72, 72, 71; 90, 97, 95 | 3, 3, 2; 14, 17, 12 |
-| **And workers poll, with a pause of 0.5 ms** (chosen) | 360, 367, 332 | 71, 71, 70; 86, 96, 83 | 2, 2, 2; 11, 15, 7 |
+| **And workers poll, with a pause of 0.5 ms** (the patch) | 360, 367, 332 | 71, 71, 70; 86, 96, 83 | 2, 2, 2; 11, 15, 7 |
 | The same with 0.25 ms, and the mesh's receivers too | 370†, 359, 328 | 72†, 71, 70; 92†, 85, 86 | 2†, 2, 2; 12†, 8, 7 |
 | The same with 0.25 ms, and `GOMAXPROCS=5` | 365†, 366, 345 | 70†, 70, 69; 97†, 99, 87 | 2†, 2, 2; 14†, 15, 9 |
 

@@ -42,7 +42,7 @@ streams. One goroutine for all shards, with no pool, was rejected on paper: a di
 On four shared cores at 2,400 requests/s, no gain was measurable. The nodes' CPU time followed that of the load generator, and so the host's other
 work: it was 2.19–2.24 times that without the pool and the inline writes, and 2.15–2.20 times with them. Without the changes to the records too, it was 2.24–2.34 times.
 
-A [later measurement](receivers.md) on a quiet machine found no gain from the pool alone either. It stays because the streams' receivers now use it.
+A [later measurement](receivers.md) on a quiet machine found no gain from the pool alone either.
 
 ## Huge pages
 

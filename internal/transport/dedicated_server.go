@@ -40,25 +40,11 @@ func (dispatching dispatchingTLS) ServerHandshake(socket net.Conn) (net.Conn, cr
 	server := dispatching.server
 	ctx := peer.NewContext(server.ctx, &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr(), AuthInfo: info})
 	frames := newFrameConnection(ctx, socket, secured, &server.goroutines)
-	call := &dedicatedCall{server: server, frames: frames, socket: unwrapConnection(socket), receiverLock: make(chan struct{}, 1)}
-	server.goroutines.Go(func() { call.sendStatus(call.runHandler()) })
+	server.goroutines.Go(func() { endCall(frames, server.serveDedicated(frames)) })
 	return nil, nil, credentials.ErrConnDispatched
 }
 
-// dedicatedCall is the server's side of a dedicated stream.
-type dedicatedCall struct {
-	server *Server
-	frames *frameConnection
-	// socket is nil on a simulated network.
-	socket *nonblockingConnection
-	// receiverLock is held while a coroutine is the reader of frames.
-	receiverLock chan struct{}
-}
-
-type dedicatedCallKey struct{}
-
-func (call *dedicatedCall) runHandler() error {
-	server, frames := call.server, call.frames
+func (server *Server) serveDedicated(frames *frameConnection) error {
 	open := &streampb.Open{}
 	openTimer := time.AfterFunc(handshakeTimeout, func() { frames.cancel(context.DeadlineExceeded) })
 	err := frames.receiveValue(frameOpen, codec{}, open)
@@ -67,7 +53,6 @@ func (call *dedicatedCall) runHandler() error {
 	}
 	ctx, cancel := context.WithCancel(metadata.NewIncomingContext(frames.ctx, metadata.New(open.Headers)))
 	defer cancel()
-	ctx = context.WithValue(ctx, dedicatedCallKey{}, call)
 	method, isKnown := server.streams[open.Method]
 	stream := &dedicatedServerStream{frames: frames, ctx: ctx, codec: encoding.GetCodecV2(open.Codec)}
 	if !isKnown || stream.codec == nil {
@@ -79,10 +64,9 @@ func (call *dedicatedCall) runHandler() error {
 	return method.handler(method.implementation, stream)
 }
 
-// sendStatus sends the status and reads until the caller closes. Closing with
+// endCall sends the status and reads until the caller closes. Closing with
 // unread data would reset the connection, which can discard the status.
-func (call *dedicatedCall) sendStatus(result error) {
-	frames := call.frames
+func endCall(frames *frameConnection, result error) {
 	defer frames.cancel(context.Canceled)
 	defer time.AfterFunc(lingerTimeout, func() { frames.cancel(context.Canceled) }).Stop()
 	outcome := status.New(codes.OK, "")
@@ -94,16 +78,10 @@ func (call *dedicatedCall) sendStatus(result error) {
 	}
 	message := outcome.Message()
 	end := &streampb.End{Code: uint32(outcome.Code()), Message: []byte(message[:min(len(message), maxHeaderSize/2)])}
-	if frames.sendValue(frameEnd, codec{}, end) != nil {
-		return
-	}
-	select {
-	case call.receiverLock <- struct{}{}:
+	if frames.sendValue(frameEnd, codec{}, end) == nil {
 		frames.readLock <- struct{}{}
 		_, _ = io.Copy(io.Discard, frames)
 		<-frames.readLock
-		<-call.receiverLock
-	case <-frames.ctx.Done():
 	}
 }
 

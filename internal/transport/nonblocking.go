@@ -1,12 +1,10 @@
 package transport
 
 import (
-	"cmp"
 	"io"
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -23,42 +21,6 @@ const maxRawTransferSize = 256 << 10
 type nonblockingConnection struct {
 	*net.TCPConn
 	socket syscall.RawConn
-	// polled replaces TCPConn and socket after moveToPoller.
-	polled atomic.Pointer[polledSocket]
-}
-
-func (connection *nonblockingConnection) getSocket() syscall.RawConn {
-	if polled := connection.polled.Load(); polled != nil {
-		return polled
-	}
-	return connection.socket
-}
-
-// moveToPoller takes the socket away from the runtime, which would otherwise wake a thread for each packet.
-// No read or write may be in progress. After an error the connection is unchanged.
-func (connection *nonblockingConnection) moveToPoller(poller *poller, reader socketReader) (err error) {
-	var duplicate int
-	controlErr := connection.socket.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	if err := cmp.Or(controlErr, err); err != nil {
-		return err
-	}
-	polled, err := newPolledSocket(poller, duplicate, reader)
-	if err != nil {
-		return err
-	}
-	if connection.polled.Store(polled); connection.TCPConn.Close() != nil {
-		polled.close() // A concurrent Close may have missed it.
-	}
-	return nil
-}
-
-func (connection *nonblockingConnection) Close() error {
-	err := connection.TCPConn.Close()
-	if polled := connection.polled.Load(); polled != nil {
-		polled.close()
-		return nil
-	}
-	return err
 }
 
 func transferRaw(call, descriptor uintptr, data []byte) (int, syscall.Errno) {
@@ -120,13 +82,10 @@ func (transfer *rawTransfer) tryWrite(descriptor uintptr) (isDone bool) {
 	return transfer.errno != unix.EAGAIN
 }
 
-func (connection *nonblockingConnection) Read(buffer []byte) (int, error) {
+func (connection nonblockingConnection) Read(buffer []byte) (int, error) {
 	transfer := startRawTransfer(buffer)
-	err := connection.getSocket().Read(transfer.read)
+	err := connection.socket.Read(transfer.read)
 	size, errno := transfer.finish()
-	if polled := connection.polled.Load(); polled != nil && size == min(len(buffer), maxRawTransferSize) {
-		polled.isReadable.Store(true)
-	}
 	switch {
 	case err != nil:
 		return 0, err
@@ -138,18 +97,18 @@ func (connection *nonblockingConnection) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-func (connection *nonblockingConnection) Write(data []byte) (int, error) {
-	if len(data) > maxRawTransferSize && connection.polled.Load() == nil {
+func (connection nonblockingConnection) Write(data []byte) (int, error) {
+	if len(data) > maxRawTransferSize {
 		return connection.TCPConn.Write(data)
 	}
 	transfer := startRawTransfer(data)
-	return transfer.finishWrite(connection.getSocket().Write(transfer.write))
+	return transfer.finishWrite(connection.socket.Write(transfer.write))
 }
 
 // TryWrite implements tryWriter.
-func (connection *nonblockingConnection) TryWrite(data []byte) (int, error) {
+func (connection nonblockingConnection) TryWrite(data []byte) (int, error) {
 	transfer := startRawTransfer(data)
-	return transfer.finishWrite(connection.getSocket().Write(transfer.writeOnce))
+	return transfer.finishWrite(connection.socket.Write(transfer.writeOnce))
 }
 
 func (transfer *rawTransfer) finishWrite(err error) (int, error) {

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/cluster/pki"
-	"github.com/kivane/kivo/internal/process/workpool"
 )
 
 const (
@@ -26,9 +25,6 @@ const (
 // Server is a gRPC server that checks the protocol version, the cluster file
 // and the caller's role before each call.
 type Server struct {
-	// Workers run the receivers of streams. Sharing them with the work that their messages cause saves wake-ups.
-	Workers workpool.Pool
-
 	grpc        *grpc.Server
 	fingerprint string
 	// roles and callCosts are indexed by service name, and streams by full method name. They are immutable once Serve is called.
@@ -40,9 +36,6 @@ type Server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// poller is nil until a stream needs it.
-	pollerMu sync.Mutex
-	poller   *poller
 }
 
 // NewServer returns a server with no services.
@@ -106,23 +99,6 @@ func (server *Server) Stop() {
 	server.cancel()
 	server.grpc.Stop()
 	server.goroutines.Wait()
-	server.pollerMu.Lock()
-	defer server.pollerMu.Unlock()
-	if server.poller != nil {
-		server.poller.stop()
-		server.poller = nil
-	}
-}
-
-func (server *Server) getPoller() (_ *poller, err error) {
-	server.pollerMu.Lock()
-	defer server.pollerMu.Unlock()
-	if err = server.ctx.Err(); err == nil && server.poller == nil {
-		if server.poller, err = startPoller(); err == nil {
-			server.Workers.SetWorkFinder(server.poller.tryPoll)
-		}
-	}
-	return server.poller, err
 }
 
 func (server *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {

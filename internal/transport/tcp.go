@@ -89,7 +89,7 @@ func adaptToPath(connection *net.TCPConn) net.Conn {
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 		isWideArea = err == nil && time.Duration(info.Rtt)*time.Microsecond >= minWideAreaRoundTrip
 	})
-	wrapped := &nonblockingConnection{TCPConn: connection, socket: socket}
+	wrapped := nonblockingConnection{connection, socket}
 	// gRPC sets this only on an unwrapped *net.TCPConn.
 	setSendTimeout(wrapped, keepaliveTimeout)
 	if !isWideArea {
@@ -98,26 +98,20 @@ func adaptToPath(connection *net.TCPConn) net.Conn {
 	if setting, err := os.ReadFile(idleRestartSetting); err == nil && strings.TrimSpace(string(setting)) == "0" {
 		return wrapped
 	}
-	return &switchingConnection{Conn: wrapped, setAlgorithm: func(algorithm string) { setCongestionControl(wrapped.getSocket(), algorithm) }, lastWriteTime: time.Now()}
+	return &switchingConnection{Conn: wrapped, setAlgorithm: func(algorithm string) { setCongestionControl(socket, algorithm) }, lastWriteTime: time.Now()}
 }
 
 // setSendTimeout sets TCP_USER_TIMEOUT on a result of adaptToPath, and ignores other connections. Linux closes the
 // connection when data stays unacknowledged for timeout, and also when the peer's receive window stays closed that long.
 func setSendTimeout(connection net.Conn, timeout time.Duration) {
-	if connection := unwrapConnection(connection); connection != nil {
-		_ = connection.getSocket().Control(func(descriptor uintptr) {
+	switch connection := connection.(type) {
+	case *switchingConnection:
+		setSendTimeout(connection.Conn, timeout)
+	case nonblockingConnection:
+		_ = connection.socket.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 		})
 	}
-}
-
-// unwrapConnection returns nil unless connection is a result of adaptToPath.
-func unwrapConnection(connection net.Conn) *nonblockingConnection {
-	if switching, isSwitching := connection.(*switchingConnection); isSwitching {
-		connection = switching.Conn
-	}
-	unwrapped, _ := connection.(*nonblockingConnection)
-	return unwrapped
 }
 
 // switchingConnection uses BBR while traffic is sparse and CUBIC while it is

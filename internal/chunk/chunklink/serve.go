@@ -106,9 +106,7 @@ func Serve(ctx context.Context, call grpc.ServerStream, workers *sync.WaitGroup,
 	limits := transport.SenderLimits{QueueSize: resultQueueSize, BatchSize: maxBatchSize}
 	receiver := &receiver{handler: handler, results: transport.NewSender(limits, result.getWeight), cancel: cancel}
 	receiver.results.AllowInline(call.Context())
-	workers.Go(func() {
-		cancel(transport.RunReceiver(callCtx, func() error { return receiver.receiveBatches(callCtx, call) }))
-	})
+	workers.Go(func() { cancel(receiver.receiveBatches(callCtx, call)) })
 	workers.Go(func() {
 		cancel(receiver.results.Run(callCtx, func(results []result) error { return sendResults(call, results, handler.GetHealthDigest()) }))
 	})

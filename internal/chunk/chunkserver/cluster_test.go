@@ -133,7 +133,7 @@ func (node *testNode) start() {
 	}
 	server, err := Open(Config{
 		Node: node.member.ID, Region: region, FS: disk, Directory: "/chunks", Capacity: cluster.capacity, RepairRate: 8 << 20,
-		ClusterMap: node.clusterMap, Pool: pool, Links: mesh, Workers: &services.Workers, Logger: logger, Registerer: registry,
+		ClusterMap: node.clusterMap, Pool: pool, Links: mesh, Logger: logger, Registerer: registry,
 		HasPendingGarbage: func(int64) bool { return node.hasGarbage.Load() },
 		GetDiskVerdict:    func() DiskVerdict { return DiskVerdict(node.diskVerdict.Load()) },
 		IsTrusted:         func(id volume.NodeID) bool { return uint32(id) != cluster.untrustedNode.Load() },

@@ -51,7 +51,7 @@ func (transfers *transferHandler) startRead(ctx context.Context, incoming *chunk
 		return err
 	}
 	incoming.BeginService()
-	transfers.startReadJob(span.Size(), func() {
+	transfers.readers.startJob(func() {
 		defer transfers.readBudget.release(span.Size())
 		content, err := transfers.readSpan(ctx, incoming.Reference, span, incoming.Header.PlacementVersion)
 		if err != nil {
@@ -74,11 +74,7 @@ func (transfers *transferHandler) readSpan(ctx context.Context, reference chunk.
 		return nil, err
 	}
 	transfers.inFlight.wait(ctx, reference.ID, readArrivalTimeout)
-	start := time.Now()
 	content, err := transfers.store.Read(reference, span)
-	if chunk.GetSizeClass(span.Size()) == chunk.Small {
-		transfers.smallReads.RecordRead(time.Since(start))
-	}
 	// Denials count only under one placement: a replaced node lacks what its successor acknowledged.
 	if errors.Is(err, chunk.ErrNotFound) && (!current.canDeny || current.placement.Version() != placementVersion) {
 		if state, _ := transfers.store.GetState(reference.ID); state != chunkstore.StateDeleted {
@@ -86,18 +82,4 @@ func (transfers *transferHandler) readSpan(ctx context.Context, reference chunk.
 		}
 	}
 	return content, err
-}
-
-// startReadJob leaves a small read to the node's workers, because waking a thread costs more than a cached read does.
-// While reads wait for the disk, each gets a goroutine, so that they overlap and delay no other work.
-func (transfers *transferHandler) startReadJob(size int, read func()) {
-	if chunk.GetSizeClass(size) != chunk.Small || transfers.smallReads.IsSlow() {
-		transfers.users.Go(read)
-		return
-	}
-	transfers.users.Add(1)
-	transfers.config.Workers.Submit(func() {
-		defer transfers.users.Done()
-		read()
-	})
 }

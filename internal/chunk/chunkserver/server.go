@@ -24,7 +24,6 @@ import (
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/process/wait"
-	"github.com/kivane/kivo/internal/process/workpool"
 	"github.com/kivane/kivo/internal/storage/disk"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
@@ -51,8 +50,6 @@ type Config struct {
 	ClusterMap *clustermap.Holder
 	Pool       chunk.Connections
 	Links      Links
-	// Workers run the small reads.
-	Workers *workpool.Pool
 	// NeedsWarmup opens the congestion window of each stream to another node before its first use.
 	NeedsWarmup bool
 	// Authorize returns chunk.ErrUnauthorized unless the token was issued to its session.

@@ -10,7 +10,6 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunklink"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
-	"github.com/kivane/kivo/internal/storage/disk"
 )
 
 // transferHandler serves the requests for single chunks: uploads, forwarded puts, reads and refusals.
@@ -21,13 +20,14 @@ type transferHandler struct {
 	reporter *reporter
 	// Uploads that this node forwards wait for its peers' puts, so the two must not share a budget.
 	uploadBudget, putBudget, readBudget byteBudget
-	smallReads                          disk.ReadTimer
+	readers                             *workerPool
 }
 
 func newTransferHandler(view *clusterView, garbage *garbageTracker, reporter *reporter) *transferHandler {
 	return &transferHandler{
 		openStore: view.openStore, view: view, garbage: garbage, reporter: reporter,
 		uploadBudget: newByteBudget(), putBudget: newByteBudget(), readBudget: newByteBudget(),
+		readers: newWorkerPool(view.ctx, &view.users),
 	}
 }
 

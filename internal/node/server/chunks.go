@@ -37,7 +37,6 @@ func (node *Node) startChunks() (err error) {
 		Capacity:          int64(node.Config.Capacity),
 		RepairRate:        int(node.Config.RepairRate),
 		ClusterMap:        node.ClusterMap,
-		Workers:           &node.Services.Workers,
 		Pool:              node.Pool,
 		Links:             node.Mesh,
 		NeedsWarmup:       node.Endpoint.NeedsWarmup,

@@ -39,7 +39,7 @@ func (node *Node) startRaft() error {
 	host, err := rafthost.Open(rafthost.Config{
 		Node: node.ID, FileSystem: node.metadataWatchdog.Watch(node.FS), Directory: node.DataPath(metadataDirectoryName),
 		Network: raftNetwork{node.Mesh, node.Pool}, ClusterMap: node.ClusterMap,
-		Limits: rafthost.Limits{CacheSize: int64(node.Config.CacheSize)}, IsCopied: isCopied, Workers: &node.Services.Workers,
+		Limits: rafthost.Limits{CacheSize: int64(node.Config.CacheSize)}, IsCopied: isCopied,
 		Logger: node.Logger, Metrics: node.Metrics, OnStorageFailure: node.handleStorageFailure, IsDiskHung: node.isMetadataHung,
 	})
 	if err != nil {

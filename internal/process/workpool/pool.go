@@ -1,14 +1,13 @@
 // Package workpool runs recurring tasks on as few goroutines as keep their delay short.
 //
 // Waking a goroutine on an idle processor costs two system calls and cold caches, which is as much as applying
-// a log entry. A node has work for many shards and streams at once, so one worker runs all of it in turn.
-// journal/receivers.md has the measurements.
+// a log entry. A node's event loop makes work for many shards at once, so one worker runs all of it in turn.
+// journal/shard-path.md has the measurements.
 package workpool
 
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -23,9 +22,6 @@ const (
 //
 // A task may block for any time. That delays the others once, by at most checkInterval.
 type Pool struct {
-	// findWork is nil before SetWorkFinder.
-	findWork atomic.Pointer[func()]
-
 	mu sync.Mutex
 	// queue holds the scheduled tasks that are not running, oldest first.
 	queue []*Task
@@ -58,22 +54,6 @@ type Task struct {
 
 // NewTask returns a task that does not run before Start.
 func (pool *Pool) NewTask(run func()) *Task { return &Task{pool: pool, run: run} }
-
-// SetWorkFinder makes a worker call findWork before it sleeps. findWork may schedule tasks, and must not block.
-func (pool *Pool) SetWorkFinder(findWork func()) { pool.findWork.Store(&findWork) }
-
-func (pool *Pool) isQueueEmpty() bool {
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	return len(pool.queue) == 0
-}
-
-// Submit makes a worker call run once. It does not block.
-func (pool *Pool) Submit(run func()) {
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	pool.enqueueLocked(&Task{pool: pool, run: run})
-}
 
 // Start lets the task run, also for earlier calls of Schedule. It may be called once.
 func (task *Task) Start() {
@@ -165,9 +145,6 @@ func (pool *Pool) runWorker(self *worker) {
 	for isWoken := true; isWoken; _, isWoken = <-self.wakeup {
 		for task := pool.takeTask(self, nil); task != nil; task = pool.takeTask(self, task) {
 			task.run()
-			if find := pool.findWork.Load(); find != nil && pool.isQueueEmpty() {
-				(*find)()
-			}
 		}
 	}
 }

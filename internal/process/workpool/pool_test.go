@@ -116,14 +116,3 @@ func TestEveryScheduleIsFollowedByAnExclusiveRun(t *testing.T) {
 	}
 	callers.Wait()
 }
-
-func TestSubmittedFunctionsRunOnceAndLeaveNoWorker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool, order := &Pool{}, []int{}
-		for number := range 3 {
-			pool.Submit(func() { order = append(order, number) })
-		}
-		synctest.Wait()
-		require.Equal(t, []int{0, 1, 2}, order)
-	})
-}

@@ -68,7 +68,7 @@ func New(group raftgroup.Group, environment shard.Environment, fail func(err err
 
 // Restore implements raftgroup.StateMachine.
 func (driver *Driver) Restore(stored kv.Reader, appliedIndex uint64) {
-	store := kv.NewCache(timedStore{stored, &driver.preloads.storeReads}, cacheSize)
+	store := kv.NewCache(timedStore{stored, &driver.preloads.meanReadDuration}, cacheSize)
 	namespace.FilterEntries(store)
 	state, err := shardstate.Load(driver.id, store)
 	if err != nil {

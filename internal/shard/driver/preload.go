@@ -2,17 +2,22 @@ package driver
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
-	"github.com/kivane/kivo/internal/storage/disk"
 	"github.com/kivane/kivo/internal/storage/kv"
 )
 
 // A read of the store under the mutex delays every request of the shard. So while such reads reach the disk,
 // the records of point reads and of committed entries are loaded without it. That affects only speed.
 const (
+	// slowReadDuration is the mean duration of a read from which preloading pays for its goroutines. One from memory takes about 15 µs.
+	slowReadDuration = 60 * time.Microsecond
+	// A read counts with the weight 1/readWeightDivisor and with at most maxReadDuration, so that one preemption does not make the store slow.
+	readWeightDivisor = 32
+	maxReadDuration   = time.Millisecond
 	// maxPreloadRoundCount covers a name, its inode and its extent, and a few ancestors. The rest is read under the mutex.
 	maxPreloadRoundCount = 6
 	// maxPreloadingCount bounds the requests of one replica that preload. Further ones read under the mutex.
@@ -22,21 +27,25 @@ const (
 // timedStore measures the point reads of a replica's store. It is safe for concurrent use.
 type timedStore struct {
 	kv.Reader
-	timer *disk.ReadTimer
+	meanDuration *atomic.Int64
 }
 
 func (store timedStore) Get(key []byte) ([]byte, bool) {
 	start := time.Now()
 	value, isFound := store.Reader.Get(key)
-	store.timer.RecordRead(time.Since(start))
+	store.meanDuration.Add((int64(min(time.Since(start), maxReadDuration)) - store.meanDuration.Load()) / readWeightDivisor)
 	return value, isFound
 }
 
 type preloadState struct {
-	storeReads disk.ReadTimer
+	meanReadDuration atomic.Int64
 	// requests has the goroutines that may read the store. The driver's mutex guards their count.
 	requests     sync.WaitGroup
 	requestCount int
+}
+
+func (state *preloadState) isStoreSlow() bool {
+	return time.Duration(state.meanReadDuration.Load()) >= slowReadDuration
 }
 
 func (driver *Driver) startFetchLocked(probe func()) *kv.Fetch {
@@ -71,7 +80,7 @@ func (driver *Driver) preloadEntries(batch shard.Committed) {
 // serveLocked starts request, now or once its records are loaded.
 func (driver *Driver) serveLocked(attachment *Attachment, request *metapb.Request, arrivalTime, now time.Time) {
 	attached, state := attachment.getAttachedLocked(), &driver.preloads
-	if state.storeReads.IsSlow() && shard.IsPointRead(request) && state.requestCount < maxPreloadingCount {
+	if state.isStoreSlow() && shard.IsPointRead(request) && state.requestCount < maxPreloadingCount {
 		probe := func() { driver.replica.ProbeRead(request) }
 		if fetch := driver.startFetchLocked(probe); fetch != nil {
 			state.requestCount++

@@ -90,9 +90,7 @@ func (service *metadataService) Attach(server metapb.Metadata_AttachServer) erro
 	stream.backlog.GetQueuedSize = stream.sender.GetQueuedSize
 	stream.sender.AllowInline(server.Context())
 	// Recv and Send both return once this handler has.
-	go func() {
-		cancel(transport.RunReceiver(server.Context(), func() error { return stream.receive(frame, server) }))
-	}()
+	go func() { cancel(stream.receive(frame, server)) }()
 	go func() {
 		cancel(stream.sender.Run(ctx, func(messages []*metapb.ServerMessage) error {
 			defer stream.blockedCheckCount.Store(0)

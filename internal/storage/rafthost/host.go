@@ -53,14 +53,12 @@ type Limits struct {
 	ChecksumInterval time.Duration
 }
 
-// Config describes a Host. All fields but Limits, Workers and IsCopied are required.
+// Config describes a Host. All fields but Limits and IsCopied are required.
 type Config struct {
 	Node       volume.NodeID
 	FileSystem vfs.FS
 	Directory  string
 	Network    Network
-	// Workers run the state machines. By default the Host has its own.
-	Workers *workpool.Pool
 	// IsCopied is that of raftgroup.NodeConfig.
 	IsCopied bool
 	// ClusterMap must hold version 1. The Host updates it from its disk and its peers.
@@ -100,6 +98,8 @@ type Host struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// workers run the state machines.
+	workers workpool.Pool
 
 	// events are run by the event loop.
 	events    *queue[event]
@@ -116,7 +116,6 @@ type Host struct {
 
 // Open opens the stores and publishes the last stored cluster map. No replica runs before Start.
 func Open(config Config) (*Host, error) {
-	config.Workers = cmp.Or(config.Workers, &workpool.Pool{})
 	limits := &config.Limits
 	limits.CacheSize = cmp.Or(limits.CacheSize, 1<<30)
 	limits.MemTableSize = cmp.Or(limits.MemTableSize, 64<<20)

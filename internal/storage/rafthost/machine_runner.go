@@ -40,7 +40,7 @@ func (host *Host) startRunner(handle *raftgroup.Handle) {
 		groupHandle: newGroupHandle(host.store, handle), host: host, keyspace: host.store.getMachineKeyspace(handle.ID()),
 		tasks: newQueue[raftgroup.ApplyTask](), aborted: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	runner.work, host.runners[handle] = host.config.Workers.NewTask(runner.runTasks), runner
+	runner.work, host.runners[handle] = host.workers.NewTask(runner.runTasks), runner
 	host.startGoroutine(func() {
 		defer close(runner.stopped)
 		machine := host.getFactory(handle.ID())(runner)
@@ -85,7 +85,7 @@ func (runner *machineRunner) runTasks() {
 
 // NewTask implements raftgroup.Group.
 func (runner *machineRunner) NewTask(run func()) *workpool.Task {
-	return runner.host.config.Workers.NewTask(run)
+	return runner.host.workers.NewTask(run)
 }
 
 func (runner *machineRunner) handleResult(result raftgroup.ApplyResult) {
