@@ -392,6 +392,36 @@ func TestQuotaRefusesNoBufferedWrite(t *testing.T) {
 	})
 }
 
+func TestQuotaReachesOpenFile(t *testing.T) {
+	for name, previous := range map[string]client.Quota{"set": {}, "lowered": {Size: 100 << 30}} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+				const limit = 1 << 20
+				ctx, admin := t.Context(), connectAdmin(t, cluster)
+				blog := testclient.ConnectWithOptions(t, testclient.GetOptions(cluster, createTenant(t, cluster, admin, "blog", previous)))
+				tenant, err := admin.FindTenant(ctx, "blog")
+				require.NoError(t, err)
+				file, err := blog.OpenFile(ctx, "file", os.O_WRONLY|os.O_CREATE, 0o666)
+				require.NoError(t, err)
+				_, err = file.WriteAt([]byte("a"), 0)
+				require.NoError(t, err)
+				require.NoError(t, file.Sync())
+				_, err = admin.SetQuota(ctx, tenant, client.Quota{Size: limit})
+				require.NoError(t, err)
+				time.Sleep(200 * time.Millisecond) // Virtual time, in which every region applies the limit.
+				_, err = file.WriteAt([]byte("a"), limit)
+				assert.ErrorIs(t, err, syscall.EDQUOT)
+				_, err = file.WriteAt([]byte("a"), limit-1)
+				require.NoError(t, err)
+				require.NoError(t, file.Close())
+				info, err := admin.Stat(ctx, "blog/file")
+				require.NoError(t, err)
+				assert.EqualValues(t, limit, info.Size())
+			})
+		})
+	}
+}
+
 func TestQuotaLimitsFilesUntilTheyAreCollected(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const limit = 20

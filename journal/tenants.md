@@ -47,6 +47,12 @@ Without counting the pending ones, 3,000 concurrent creates left 2,065 files und
 **What failed on the way.** The kernel splits an append into several requests, and the mount joins them. The first version refused the last part at the limit,
 and so discarded the earlier parts, which `write` had counted. Now the first part admits the whole append. `regression/operator/tenant_mounts_stay_apart.py` has the case.
 
+**A backstop lost data.** At first a shard refused even buffered growth from 256 allowances above the limit on, to stop a client that ignores them.
+But a lease kept the allowance of its grant. After `quota set --size 16MiB`, an open file accepted about 500 MB, `close` failed, and 4 bytes were left.
+Over 256 mounts that overshoot at once would have lost writes too. No count is safe, so apply now refuses no operation whose call has returned, and a modified client can exceed its quota.
+Stopping that one exactly needs the logged reservations above. Replies alone do not bound the overshoot, since one sparse write of any size can precede the next reply.
+So each replica recalls the tenant's write leases when it applies a new or lower limit. `quota set` does not wait for those recalls.
+
 ## Load per client
 
 Counters for each session in each replica would add work to every request. So clients count their own requests and bytes, and send the rates with their keep-alives.

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -57,6 +59,21 @@ func (replica *Replica) getWriteAllowance(current *call) *metapb.WriteAllowance 
 		return nil
 	}
 	return replica.state.Tenants.GetWriteAllowance(replica.store, volume.InodeID(inode))
+}
+
+// recallOutdatedAllowances recalls the write leases whose allowances stem from a higher limit than that of entry, or from none.
+func (replica *Replica) recallOutdatedAllowances(entry *appliedEntry) {
+	if len(entry.LoweredLimits) == 0 {
+		return
+	}
+	isOutdated := func(held *lease.WriteLease) bool {
+		// The file of an accepted create does not exist yet, so its tenant is unknown.
+		attributes, _ := namespace.GetAttributes(replica.store, held.Key.Inode)
+		return held.IsGranted && (attributes == nil || slices.Contains(entry.LoweredLimits, attributes.Tenant))
+	}
+	for _, held := range replica.writeLeases.Select(isOutdated) {
+		replica.writeLeases.RecallLease(held, entry.now)
+	}
 }
 
 // ListTenantRows is namespace.Tenants.ListRows. The replica must have state.

@@ -204,6 +204,7 @@ func (replica *Replica) updateWriteLeases(entry *appliedEntry) {
 	replica.processTransfers(entry)
 	replica.observeForeignNames(entry)
 	replica.observeSoleWriter(entry)
+	replica.recallOutdatedAllowances(entry)
 }
 
 // advanceWriteLeases continues the requests that waited for the log, the region lease or another region.

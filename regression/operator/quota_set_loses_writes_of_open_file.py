@@ -1,5 +1,5 @@
 """Trigger: `kivo quota set` on a directory while a mount has the write lease of a file in it.
-Expected: each write either fails with EDQUOT or is stored, and fsync succeeds. The control sets the quota before the open.
+Expected: each write either fails with EDQUOT or is stored, and close succeeds. The control sets the quota before the open.
 """
 
 import errno

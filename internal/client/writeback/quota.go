@@ -47,6 +47,11 @@ type quotaCharge struct {
 	size    uint64
 }
 
+// isReplyOutdated reports whether allowance, from the reply to answered, is nil although a later lease has reported a quota.
+func (quota *fileQuota) isReplyOutdated(answered *commit, allowance *metapb.WriteAllowance) bool {
+	return allowance == nil && quota.leaseAllowance != nil && (answered.lease == nil || answered.lease.GetAllowance() != quota.leaseAllowance)
+}
+
 // updateQuotaLocked records allowance, which may be nil. One from a lease can be older than the last reply, so it raises nothing.
 func (file *File) updateQuotaLocked(allowance *metapb.WriteAllowance, isFromReply bool) {
 	if file.quota.account = nil; allowance == nil {

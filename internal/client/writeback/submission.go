@@ -120,7 +120,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	if !answered.IsAwaitingAnswer(operation.GetSequence()) {
 		return
 	}
-	if reply.Err == nil {
+	if reply.Err == nil && !file.quota.isReplyOutdated(answered, reply.Response.Allowance) {
 		file.updateQuotaLocked(reply.Response.Allowance, true)
 	}
 	switch err := getReplyError(reply); {

@@ -47,6 +47,8 @@ type Outcome struct {
 	LockEvents []LockEvent
 	// IsUnfrozen means that the entry ended the freeze of a snapshot or changed a quota, so the operations that they blocked may apply.
 	IsUnfrozen bool
+	// LoweredLimits lists the tenants whose limit on bytes the entry sets or lowers, unless it is refused.
+	LoweredLimits []uint64
 }
 
 // LockEvent is a notification for one session.
@@ -88,6 +90,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	case *metapb.LogEntry_Operation:
 		apply.Disposition = apply.applyOperation(kind.Operation)
 	case *metapb.LogEntry_Command:
+		apply.LoweredLimits = state.Tenants.ListLoweredLimits(kind.Command.GetTenant())
 		apply.Command = apply.applyCommand(kind.Command)
 	case *metapb.LogEntry_Acquire:
 		apply.applyAcquire(kind.Acquire)

@@ -37,6 +37,17 @@ func (tenants *Tenants) GetWriteAllowance(store kv.Reader, inode volume.InodeID)
 	return &metapb.WriteAllowance{Tenant: attributes.Tenant, Size: size, FileSize: attributes.Size}
 }
 
+// ListLoweredLimits returns the tenants whose limit on bytes command is about to set or lower. command may be nil.
+func (tenants *Tenants) ListLoweredLimits(command *metapb.TenantCommand) (ids []uint64) {
+	for _, settings := range command.GetSettings() {
+		next, current := settings.GetBytes(), tenants.GetRow(settings.GetId()).GetSettings().GetBytes()
+		if next != nil && (current == nil || next.Limit < current.Limit) {
+			ids = append(ids, settings.Id)
+		}
+	}
+	return ids
+}
+
 // HasInodeHeadroom reports whether a create with label may be accepted, while up to pendingCount others are not applied yet.
 func (tenants *Tenants) HasInodeHeadroom(label uint64, pendingCount int) bool {
 	row := tenants.GetRow(label)
