@@ -33,6 +33,9 @@ Linux 7.3, on a loaded host.
 | `unrequested_drop_loses_read_into_mapping` | 4 of 4 | 0 of 4 |
 | 32-bit `pread64` and `preadv` beside recalls, 12 s each | 16 of 7,383 reads lost | 0 of 1,402; 260 with `EINTR` |
 
+**The failure on Linux 6.1 was not reproduced,** so its cause is inferred to be one of the above. On a starved host the old code gave no wrong content in 7 runs, one of which lost its lease
+and reported that. The new code passed 13 of 13 that started.
+
 ## Drops that the daemon cannot delay
 
 A second reader showed that the `mmap` of another process, every 3 ms, still lost 19 of 4,721 reads: it drops pages without a request, also between the check and the reply.

@@ -96,3 +96,39 @@ the trivial Go daemon 0.3 ms, so further gains need fewer requests, to the kerne
 
 An idle daemon takes 2.2 ms per second, in 30 switches. They come from the router's five ticks per second, a heartbeat per second, and the session's renewal.
 Ticks are the clock of failure detection, and were left alone.
+
+## Fewer requests, and the monitor thread
+
+**Counts** per request of the mix, from a trace of 36 mounts. There are 4.9 FUSE requests:
+
+| Requests | Count | Why the kernel sends them |
+|---|---|---|
+| `LOOKUP` of a name whose timeout has ended | 0.9 | A timeout lasts 1 s, and a mount uses most names less often |
+| Other `LOOKUP` | 0.6 | New and absent names, and files in busy directories |
+| `GETATTR` of a busy directory | 0.80 | `fuse_permission`, up to twice per call. Mode and times share one timeout |
+| `GETATTR` after `CREATE` | 0.14 | `may_open` checks the new file |
+| `OPEN` and `CREATE`; `FLUSH`; `RELEASE` | 0.56 each | One per descriptor; 0.43 only read |
+| `READ`; `WRITE`; the rest | 0.27; 0.19; 0.23 | |
+
+The 1.10 requests to nodes were 0.45 lookups, 0.48 operations, 0.11 inodes, 0.04 write leases and 0.03 listings. The mount also acknowledges 0.24 invalidations.
+**No FUSE request was removed:** each larger group is needed for a promise, and the two that could go at a price are worth little.
+
+**Times.** [`mount-cpu-variants.patch`](mount-cpu-variants.patch), on `5cb98f68`, runs variants side by side: `python3 ab.py 88 x s spy spyl spyn spyt spyth spythg`.
+That is 264 mounts, 33 per variant, on 32 cores of an AMD EPYC virtual machine that ran nothing else. No run had an error or a wrong answer.
+
+| Variant | Daemon and supervisor, µs per request | Switches | Decision |
+|---|---|---|---|
+| Before | 718; 695; 665 | 9.3 | |
+| **A timer slack of 20 ms for the runtime's monitor thread** | 681; 656; 634 | 7.9 | Adopted. That thread went from 46 to 10 µs |
+| **Also: a yield before each frame, and a backoff for the leases of changing directories** | 680; 657; 633 | 7.9 | Adopted for the nodes, whose gain was not timed. Frames went from 1.12 to 0.81 per request, and requests for inodes from 0.11 to 0.08 |
+| Those three, with entry timeouts up to the end of the lease | 683; 655; 626 | 7.9 | No gain |
+| Those three, with `FOPEN_NOFLUSH` for readers | 660; 642; 616 | 7.5 | −3%, but POSIX locks would outlive `close` |
+| Those three, with huge pages for the heap; also with `GOGC=300` | 677; 640; 626 and 690; 646; 623 | 7.9 | About 1%, for up to 6 MiB. That kernel gave the text no huge pages |
+
+**The goals stay missed:** the gain is 5%. A save was not timed again.
+
+- **Wrong guess.** `FOPEN_NOFLUSH` removes 9% of the FUSE requests and only 3% of the time. A request within a burst thus costs about 45 µs, so the requests that could go are not where the time is.
+- **Wrong measurement.** Setting the slack from outside first showed 13%, on a busy host. The monitor starts threads, which inherit its slack, and so probably had their timers delayed too. The daemon resets those threads.
+- A slow monitor is late to pass on the only processor. So it has its usual period above half a core, and while a file has a mapping lease, when calls into `/proc` and to the supervisor block.
+- **Not built.** Answering the `LOOKUP` before a create without a node would save 0.14 requests, but gives `EACCES` for an existing file in a directory that the caller cannot write (reasoned).
+  FUSE over io_uring was disabled in the kernel that ran the tests (`enable_uring`).

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// relaxedMonitorSlack saves about a tenth of the CPU time of a mount with few requests (journal/mount-cpu.md).
+	// relaxedMonitorSlack saves 5% of the CPU time of a mount with few requests (journal/mount-cpu.md).
 	// A system call that blocks unexpectedly can stall the daemon for three times that long.
 	relaxedMonitorSlack = 20 * time.Millisecond
 	// promptMonitorTime is how long the monitor keeps its usual period after it was last needed.

@@ -1,5 +1,5 @@
 // Package sysmon slows down the monitor thread of the Go runtime. After any ordinary system call that thread polls
-// every 20 µs, and it wakes twice for each timer. In a process that mostly sleeps, that is a third of all context switches.
+// every 20 µs, and it wakes twice for each timer. In a process that mostly sleeps, that is up to a third of all context switches.
 //
 // A slow monitor is late to preempt a goroutine, and to pass on the processor of one that blocks in a system call.
 package sysmon
