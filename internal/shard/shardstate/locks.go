@@ -41,7 +41,7 @@ func (apply *application) applyLockOperation(session volume.SessionID, operation
 }
 
 // updateDelegation follows a request for a lock on a file of directory. The owner gets the delegation of the directory,
-// a region that asks for it that of the file, and any other region ends them.
+// a region that asks for it that of the file, and a request that cannot use them ends them.
 func (apply *application) updateDelegation(session volume.SessionID, operation *metapb.LockOperation, directory volume.InodeID) {
 	file := volume.InodeID(operation.Inode)
 	chain, _ := apply.GetChain(apply.store, file)
@@ -54,10 +54,13 @@ func (apply *application) updateDelegation(session volume.SessionID, operation *
 		apply.Delegations.DelegateFile(apply.store, file, directory, apply.origin, generation, apply.index)
 	}
 	scope := apply.Delegations.SelectScope(file, directory)
+	// The log refuses requests in a delegated scope, so each must either enroll or cause a yield. An enrolled session that
+	// does not set MayEnroll is withdrawing, and enrolls again afterwards. A read-only session never enrolls.
+	needsLogGrant := apply.Version.HasAccessControl() && !operation.MayEnroll && !apply.Delegations.IsEnrolled(session)
 	switch status, region := apply.Delegations.GetStatus(scope); {
 	case status == lock.Delegated && region == apply.origin && mayEnroll:
 		apply.Delegations.Enroll(apply.store, session, apply.origin, generation, apply.index)
-	case status == lock.Delegated && region != apply.origin, status == lock.Undelegated && !isOwner:
+	case status == lock.Delegated && (region != apply.origin || needsLogGrant), status == lock.Undelegated && (!isOwner || needsLogGrant):
 		apply.Delegations.RecordContention(apply.store, scope, apply.getTime())
 	}
 }

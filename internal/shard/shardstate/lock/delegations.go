@@ -148,7 +148,7 @@ func getContentionAge(delegation *metapb.LockDelegation, now time.Time) time.Dur
 	return now.Sub(time.Unix(0, delegation.ContentionUnixNanoseconds)).Abs()
 }
 
-// RecordContention records that another region locks in scope. It ends a delegation, and extends the cool-down of one that has ended.
+// RecordContention records a lock in scope that the log must grant. It ends a delegation, and extends the cool-down of one that has ended.
 func (delegations *Delegations) RecordContention(store kv.Writer, scope volume.InodeID, now time.Time) {
 	if delegation := delegations.byScope[scope]; delegation != nil && getContentionAge(delegation, now) >= coolDownRenewalInterval {
 		delegation.IsContended, delegation.ContentionUnixNanoseconds = true, now.UnixNano()
