@@ -91,17 +91,35 @@ func (service *Service) checkNewTenant(ctx context.Context, record *controlpb.Te
 	if shard := volume.InodeID(record.Root).Shard(); int(shard) >= len(service.config.ClusterMap.Get().GetShards()) {
 		return status.Errorf(codes.InvalidArgument, "the root %d is in shard %d, which does not exist", record.Root, shard)
 	}
-	listing, err := service.ListSessions(ctx)
-	if err != nil {
-		return convertError(err)
+	for {
+		listing, err := service.ListSessions(ctx)
+		if err != nil {
+			return convertError(err)
+		}
+		if isComplete, err := checkSessionBuilds(listing.Sessions); isComplete || err != nil {
+			return err
+		}
+		// A new leader learns a session's build from its next renewal. A session that sends none expires.
+		if err := wait.Sleep(ctx, tenantRoundInterval); err != nil {
+			return convertError(err)
+		}
 	}
-	for _, session := range listing.Sessions {
-		if build := session.Build; build != nil && session.Record.State == stateLive && !volume.ClusterVersion(build.SupportedVersion).HasAccessControl() {
-			return status.Errorf(codes.FailedPrecondition, "%s has a build of cluster version 3, which supports no tenants: remount it with this build",
+}
+
+// checkSessionBuilds fails if a live session supports no tenants. isComplete is false while the build of a live session is unknown.
+func checkSessionBuilds(sessions []*controlpb.SessionStatus) (isComplete bool, err error) {
+	isComplete = true
+	for _, session := range sessions {
+		switch {
+		case session.Record.State != stateLive:
+		case session.Build == nil:
+			isComplete = false
+		case !volume.ClusterVersion(session.Build.SupportedVersion).HasAccessControl():
+			return false, status.Errorf(codes.FailedPrecondition, "%s has a build of cluster version 3, which supports no tenants: remount it with this build",
 				describeSession(session.Record))
 		}
 	}
-	return nil
+	return isComplete, nil
 }
 
 // addTenantDetails returns a copy of registry whose tenants have details: all of them, or only that with id if it is not 0.
