@@ -2,8 +2,10 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 )
 
 // linkGroup is a source inode with several names. The first name that the run reaches copies it.
@@ -65,6 +67,12 @@ func (t *transfer) linkFile(ctx context.Context, current item) error {
 		return nil
 	}
 	err := t.publishInode(ctx, current, current.existing == nil, func(name string) error { return current.parent.link(ctx, group.copied, name) })
+	// No link crosses the boundary of a tenant, although a file that precedes the tenant may have names on both sides.
+	if errors.Is(err, syscall.EXDEV) && t.command == commandRestore {
+		current.links = nil
+		t.copyAlone(ctx, current)
+		return nil
+	}
 	if err == nil {
 		t.recordChange(ActionCopy, current.parent, current.name)
 	}
