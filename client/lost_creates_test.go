@@ -38,11 +38,15 @@ func (c *testClient) requireUnpublishable(name string) {
 	require.Equal(c.t, syscall.EIO, client.GetErrno(c.Rename(c.t.Context(), name, "published")), name)
 }
 
-// loseCreates is endSessionDuringCreates, but another client also removes the file "earlier", so that no create is restored.
+// loseCreates is endSessionDuringCreates, but another client also removes the file "earlier", and adds and removes names, so that no create is restored.
 func loseCreates(cluster *testcluster.Cluster, europe *testClient, directory client.Inode, meanwhile func(), names ...string) {
 	west := connectClient(europe.t, cluster, "west")
 	endSessionDuringCreates(cluster, europe, directory, func() {
 		require.NoError(europe.t, west.Inodes().Unlink(europe.t.Context(), directory, "earlier"))
+		for _, name := range names {
+			require.NoError(europe.t, west.createInode(directory, name, os.O_RDONLY).Flush(europe.t.Context()))
+			require.NoError(europe.t, west.Inodes().Unlink(europe.t.Context(), directory, name))
+		}
 		meanwhile()
 	}, names...)
 }
@@ -64,6 +68,9 @@ func TestLostCreateIsRestoredAsAnEmptyFileWithLostWrites(t *testing.T) {
 		ctx, east, modifyTime := t.Context(), connectClient(t, cluster, "east"), time.Unix(1000, 0)
 		endSessionDuringCreates(cluster, europe, directory, func() {
 			east.save("directory/other", nil)
+			east.save("directory/removed", nil)
+			require.NoError(t, east.Remove(ctx, "directory/removed"))
+			time.Sleep(2 * time.Minute)
 			_, err := east.Inodes().SetAttributes(ctx, directory, client.AttributeChange{ModifyTime: &modifyTime})
 			require.NoError(t, err)
 		}, "file")
@@ -77,6 +84,25 @@ func TestLostCreateIsRestoredAsAnEmptyFileWithLostWrites(t *testing.T) {
 		require.NoError(t, europe.Remove(ctx, "directory/file"))
 		europe.appendSecondPart("directory/file")
 		require.NoError(t, europe.Rename(ctx, "directory/file", "published"))
+	})
+}
+
+func TestCommittedCreateIsNotRestoredAfterItsFileWasCollected(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		east := connectClient(t, cluster, "east")
+		east.stat("directory")
+		file := europe.createWithData(directory, "file")[0]
+		// The create has reached the leader, and its result has not returned.
+		time.Sleep(3 * europeRoundTrip / 4)
+		cluster.Partition("europe")
+		require.NoError(t, east.Remove(t.Context(), "directory/file"))
+		require.Error(t, file.Flush(t.Context()))
+		time.Sleep(3 * time.Minute)
+		_, err := east.Inodes().GetAttributes(t.Context(), file.Inode())
+		require.ErrorIs(t, err, syscall.ESTALE)
+		cluster.Heal("europe")
+		time.Sleep(volume.SessionTerm)
+		europe.requireAbsent("directory/file")
 	})
 }
 
@@ -191,9 +217,11 @@ func TestLostCreateIsReportedToReadersSyncsAndDirectoryMoves(t *testing.T) {
 func TestCopyAfterARefusedMoveDoesNotOmitALostCreateSilently(t *testing.T) {
 	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
 		loseCreates(cluster, europe, directory, func() {}, "absent")
+		_, err := europe.ReadDir(t.Context(), "directory")
+		require.Equal(t, syscall.EIO, client.GetErrno(err))
 		require.Empty(t, europe.listNames("directory"))
 		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(t.Context(), "directory", "moved")))
-		_, err := europe.ReadDir(t.Context(), "directory")
+		_, err = europe.ReadDir(t.Context(), "directory")
 		require.Equal(t, syscall.EIO, client.GetErrno(err))
 		require.NoError(t, europe.RemoveAll(t.Context(), "directory"))
 	})

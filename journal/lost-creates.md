@@ -65,6 +65,11 @@ The other two failures were a directory's `fsync` that missed a create lost with
 A third round found that a tenant's session cannot reuse its predecessor's inode number, so its restoration takes a new one. It also found that a removed directory is only half covered:
 the mount does not know where that directory was, and refuses the next file of the name anywhere. An exact answer needs the shard to record the positions of the directories that are removed during an expiry, which was not built.
 
+The index alone failed the next test: one unrelated `unlink` during the partition, which any busy spool has, and the listing lacked the file again. So the tombstones now count as evidence too.
+Their period lasts until all regions have been active for 30 s, and a deleted inode leaves one, so that a create that had committed is not restored. They miss a removal before the expiry.
+That can concern this name only if the create was fenced by then, or if its file was collected by then. Both take a second fault, and would restore an empty file against promise 9.
+Where neither evidence holds, the mount's next listing fails once. A listing that kept failing would take a busy directory from that mount until an operator acted.
+
 ## Checks
 
 - `model/lost_creates.pml` holds in 1,113 states, and each of its 6 planted mistakes is caught.

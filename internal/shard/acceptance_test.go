@@ -288,9 +288,16 @@ func TestCreateThatOutlastsTheTombstonesIsRefused(t *testing.T) {
 		}
 		require.Equal(t, 1, countTombstones())
 		sim.advanceTime(shardstate.TombstoneRenewalCount * heartbeatInterval * 2 / 3)
-		require.Zero(t, countTombstones())
+		require.Equal(t, 1, countTombstones(), "the period has ended while a region is expired")
 		sim.setIsolated(europe, false)
 		require.Equal(t, syscall.ECANCELED, sim.awaitErrno(create))
+
+		sim.advanceTime(shardstate.TombstoneRenewalCount * heartbeatInterval * 2 / 3)
+		require.Zero(t, countTombstones())
+		resend := sim.newPlainCreate(directory, "a")
+		resend.NeedsFirstLease, resend.AllowsAcceptance, resend.AllowsUncommittedAcceptance = false, false, false
+		resend.GetOperation().AcceptanceIndex = 1
+		require.Equal(t, syscall.ECANCELED, sim.awaitErrno(other.startRequest(resend)))
 	})
 }
 

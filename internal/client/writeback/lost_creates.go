@@ -185,8 +185,8 @@ func (creates *LostCreates) NoteHolder(name volume.Key, inode volume.InodeID) {
 	}
 }
 
-// refuseListing follows a move of the directory moved that has failed for the loss of inode. Its caller may copy the tree instead,
-// and a lost create has no file whose read could fail.
+// refuseListing follows a refused restoration of inode, or a move of the directory moved that has failed for its loss.
+// A program may go on with the files of a listing, and a lost create has none whose read could fail.
 func (creates *LostCreates) refuseListing(inode, moved volume.InodeID) {
 	creates.mu.Lock()
 	defer creates.mu.Unlock()
@@ -202,7 +202,7 @@ func (creates *LostCreates) allowListings(moved volume.InodeID) {
 	maps.DeleteFunc(creates.refusedListings, func(_, refused volume.InodeID) bool { return refused == moved })
 }
 
-// CheckListing fails once after a lost create in directory has failed a move.
+// CheckListing fails once after refuseListing.
 func (creates *LostCreates) CheckListing(directory volume.InodeID) error {
 	if creates.count.Load() == 0 {
 		return nil
@@ -213,7 +213,7 @@ func (creates *LostCreates) CheckListing(directory volume.InodeID) error {
 		return nil
 	}
 	delete(creates.refusedListings, directory)
-	return fmt.Errorf("a create in directory %d was lost, and has failed its move", directory)
+	return fmt.Errorf("a create in directory %d was lost, and the listing lacks its file", directory)
 }
 
 // noteCreate follows the client's own create of holder under the name of lost, which may be nil.

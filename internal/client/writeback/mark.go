@@ -3,6 +3,7 @@ package writeback
 import (
 	"cmp"
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/client/lostwrites"
@@ -139,6 +140,9 @@ func (table *Table) markLostCreate(session *router.Session, lost *LostCreate, ma
 		// After any refusal the shard keeps the name recorded as lost.
 		if result, err = table.restoreCreate(session, lost, mark.Fence); err != nil && result == nil {
 			return err
+		}
+		if err != nil && !errors.Is(err, syscall.EEXIST) {
+			table.lostCreates.refuseListing(lost.Inode, lost.Name.Inode)
 		}
 	case err != nil && errno != syscall.ENOENT && errno != syscall.EEXIST:
 		return err

@@ -173,6 +173,7 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 		context.Session, context.Sequence, context.Predecessor = session, operation.Sequence, predecessor.GetNamespace()
 		context.QueuesIfBlocked, context.AcceptanceIndex = apply.entry.QueuesIfBlocked, operation.AcceptanceIndex
 		context.MayUndoRemoval, context.IsNameLost = apply.mayUndoRemoval(operation), apply.lostNames.hasName(kind.Namespace.GetWrite().GetCreate())
+		context.IsNameUnremoved, context.IsInodeCollected = apply.isNameUnremoved(kind.Namespace.GetWrite()), apply.isMarkOfCollectedFile(kind.Namespace.GetWrite())
 		var isBlocked bool
 		result.Namespace, isBlocked = namespace.Apply(context, apply.store, kind.Namespace)
 		if apply.ExcludedInode = context.ExcludedInode; isBlocked {

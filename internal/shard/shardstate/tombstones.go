@@ -13,8 +13,9 @@ import (
 
 const (
 	// tombstonePrefix is the key of the tombstoneTable. With a directory and a name, it is that of the index of the name's removal.
+	// With an inode alone, it is that of the index of its deletion.
 	tombstonePrefix = kv.ShardBase + 15
-	// TombstoneRenewalCount is the length of a period of tombstones, in renewals of region leases: 30 s with three live regions.
+	// TombstoneRenewalCount is the length of a period of tombstones, in renewals of region leases while all regions are active: 30 s.
 	TombstoneRenewalCount = 360
 	// MaxTombstoneCount is the number of tombstones that ends a period early.
 	MaxTombstoneCount = 64 << 10
@@ -72,6 +73,33 @@ func (apply *application) mayUndoRemoval(operation *metapb.Operation) bool {
 	return isFound && binary.BigEndian.Uint64(value) > operation.AcceptanceIndex
 }
 
+// hasTombstone reports whether key, which is a name or an inode, has been removed in this period, after the lease of token was granted.
+func (apply *application) hasTombstone(key volume.Key, token uint64) bool {
+	value, isFound := kv.Get(apply.store, encodeNameKey(tombstonePrefix, key))
+	return isFound && volume.GetFirstWriteToken(binary.BigEndian.Uint64(value)) > token
+}
+
+// isNameUnremoved reports whether write restores a create that an expiry has overtaken, and the tombstones show that its name has not been removed.
+func (apply *application) isNameUnremoved(write *metapb.Write) bool {
+	table, token := &apply.tombstones, write.GetFence().GetToken()
+	return write.GetCreate().GetIsRestoration() && table.RemainingRenewalCount > 0 && volume.GetFirstWriteToken(table.MinAcceptanceIndex) <= token &&
+		token < volume.GetFirstWriteToken(table.ExpiryIndex) && !apply.hasTombstone(getCreatedName(write.Create), token)
+}
+
+// isMarkOfCollectedFile reports whether write is the mark of a create that has committed after all, and whose file has been deleted in this period.
+func (apply *application) isMarkOfCollectedFile(write *metapb.Write) bool {
+	return write.GetLostCreate() != nil && apply.hasTombstone(volume.InodeKey(volume.InodeID(write.Inode)), 0)
+}
+
+// addInodeTombstone follows the deletion of inode, whose name may have been removed before the period began.
+func (apply *application) addInodeTombstone(inode volume.InodeID) {
+	if table := &apply.tombstones; table.RemainingRenewalCount > 0 {
+		apply.store.Set(encodeNameKey(tombstonePrefix, volume.InodeKey(inode)), binary.BigEndian.AppendUint64(nil, apply.index))
+		table.Count++
+		table.save(apply.store)
+	}
+}
+
 // updateTombstones runs once the namespace is in its new state.
 func (apply *application) updateTombstones() {
 	table, previous := &apply.tombstones, apply.tombstones
@@ -83,7 +111,10 @@ func (apply *application) updateTombstones() {
 		if isRenewal && table.Count > 0 {
 			apply.deleteTombstones()
 		}
-	case table.Count >= MaxTombstoneCount, isRenewal && table.RemainingRenewalCount == 1:
+	case table.Count >= MaxTombstoneCount:
+		table.endPeriod()
+	case isRenewal && apply.Regions.GetActive() != volume.AllRegions: // The clients of that region may still restore their creates.
+	case isRenewal && table.RemainingRenewalCount == 1:
 		table.endPeriod()
 	case isRenewal:
 		table.RemainingRenewalCount--

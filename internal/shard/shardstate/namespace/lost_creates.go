@@ -43,7 +43,7 @@ func (m *mutation) findContinuingFile(lost *metapb.Create, result *metapb.Namesp
 
 // mayRestoreRemovedName applies Create.is_restoration.
 func (m *mutation) mayRestoreRemovedName(directory *inodeRecord, write *metapb.Write) bool {
-	return write.Create.IsRestoration && volume.GetFirstWriteToken(directory.LastRemovalIndex) > write.Fence.GetToken()
+	return write.Create.IsRestoration && !m.IsNameUnremoved && volume.GetFirstWriteToken(directory.LastRemovalIndex) > write.Fence.GetToken()
 }
 
 // continueName applies Create.continues_name to the new file.

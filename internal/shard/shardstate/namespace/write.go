@@ -166,7 +166,7 @@ func (m *mutation) findWriteTarget(write *metapb.Write, result *metapb.Namespace
 		return m.findCreateTarget(write, result)
 	}
 	file, errno := m.loadOperand(write.Inode)
-	if errno == syscall.ESTALE && IsLostCreateMark(m.Version, write) {
+	if errno == syscall.ESTALE && IsLostCreateMark(m.Version, write) && !m.IsInodeCollected {
 		file, errno = m.findContinuingFile(write.LostCreate, result)
 	}
 	return writeTarget{file: file}, errno
