@@ -17,7 +17,7 @@ func TestFollowerSeesNoZerosAfterRemoteTruncation(t *testing.T) {
 		for _, recordSize := range []int{64, 3000, 12000} {
 			for name, isAppended := range map[string]bool{"first change": false, "appended before": true} {
 				cluster.runInDirectory(t, fmt.Sprint(recordSize, " ", name), func(t *testing.T, cluster *testCluster) {
-					followTruncatedLog(t, cluster, recordSize, isAppended)
+					followTruncatedLog(t, cluster, recordSize, isAppended, true)
 				})
 			}
 		}
@@ -30,14 +30,14 @@ func TestFollowerSeesNoZerosAfterRemoteTruncation(t *testing.T) {
 					t.Skip("namespaces and capabilities need root")
 				}
 				inner.west = addMount(t, "west") + "/" + name
-				followTruncatedLog(t, inner, 3000, false)
+				followTruncatedLog(t, inner, 3000, false, name != "hidden callers")
 			})
 		}
 	})
 }
 
 // The appender keeps the kernel's size from before each truncation, because one of its writes is nearly always in progress.
-func followTruncatedLog(t *testing.T, cluster *testCluster, recordSize int, isAppended bool) {
+func followTruncatedLog(t *testing.T, cluster *testCluster, recordSize int, isAppended, areCallersVisible bool) {
 	const truncationCount, followerCount = 20, 2
 	path := cluster.west + "/log"
 	writeFile(t, path, []byte("previous"))
@@ -66,8 +66,8 @@ func followTruncatedLog(t *testing.T, cluster *testCluster, recordSize int, isAp
 			readOnce := read
 			read = func() ([]byte, error) {
 				for {
-					// Only a read through the page cache may be refused; see docs/known-issues.md.
-					if data, err := readPages(0, readOnce); !errors.Is(err, unix.EINTR) {
+					// Only a visible caller's read through the page cache may be refused; see docs/known-issues.md.
+					if data, err := readPages(0, readOnce); !areCallersVisible || !errors.Is(err, unix.EINTR) {
 						return data, err
 					}
 				}
