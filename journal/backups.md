@@ -47,7 +47,12 @@ each copy in progress had its own buffers. These changes were measured only toge
 The copy check, the witnesses, the epochs of clients and the guards of deletions stay, since one old disk or `kivo node trust-disk` needs them.
 
 Fifteen scripts of the procedure were run once without those commands. Three passed, and stay as tests of those guards. In the others the rolled-back
-nodes did not become healthy, or `kivo status` followed a newer node; eight of them stopped before their assertion. They are deleted.
+nodes did not become healthy, or `kivo status` followed a newer node; eight of them stopped before their assertion. Four asserted only
+health or status, and are deleted. Eight now assert that the volume may wait but loses nothing, once the operator has undone the rollback or accepted it.
+
+One guarantee went with the history ID. After `trust-disk` on old copies, nodes that were added after the copies still have a quorum. While they ran, a new client
+could not read an acknowledged save in 4 of 4 runs (`operator/wiped_node_accepts_discarded_history --keep-added-nodes`); that it reached them is inferred.
+Running mounts read it, and so does a new client once those nodes stop.
 
 ## What is left
 
