@@ -53,6 +53,13 @@ Over 256 mounts that overshoot at once would have lost writes too. No count is s
 Stopping that one exactly needs the logged reservations above. Replies alone do not bound the overshoot, since one sparse write of any size can precede the next reply.
 So each replica recalls the tenant's write leases when it applies a new or lower limit. `quota set` does not wait for those recalls.
 
+## A rename that spans a deletion
+
+Two of 3,000 simulated seeds got `EXDEV` for a rename within one tree, just after the tenant's deletion. The inferred cause: one shard voted while the
+tenant was active, and the other after its row was gone, so neither saw a change in progress. The client now returns that refusal only if two consecutive attempts get it.
+A real crossing between shards takes one more round and 100 ms. A false one needs a whole creation or deletion between the votes of both attempts;
+excluding that too would need the refusing shard's label in its reply.
+
 ## Load per client
 
 Counters for each session in each replica would add work to every request. So clients count their own requests and bytes, and send the rates with their keep-alives.

@@ -68,7 +68,11 @@ func (state *contention) execute(ctx context.Context, view *view, transaction *m
 		}
 	}
 	state.resolve(transaction, participants, votes)
-	return combineVotes(votes)
+	result, err := combineVotes(votes)
+	if len(participants) > 1 && state.needsBoundaryConfirmation(votes, err) {
+		return outcome{tenantConflict: &metapb.TenantConflict{IsTransient: true}}, errConflict
+	}
+	return result, err
 }
 
 func (v vote) endsAttempt() bool {

@@ -32,6 +32,8 @@ type contention struct {
 	unlockMoves  func()
 	// tenant is nil until a shard has reported the label of the operation's directory.
 	tenant *uint64
+	// hasCrossedBoundary is set if the last attempt in several shards was refused at the boundary of a tenant.
+	hasCrossedBoundary bool
 }
 
 func (c *Coordinator) newContention() *contention {

@@ -2,6 +2,9 @@ package txn
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -26,6 +29,15 @@ func (state *contention) selectTenant(transaction *metapb.Transaction) uint64 {
 // isRepeatable reports whether conflict, which may be nil, is no proof that the operation crosses the boundary of a tenant.
 func isRepeatable(conflict *metapb.TenantConflict) bool {
 	return conflict != nil && (conflict.DirectoryTenant != nil || conflict.IsTransient)
+}
+
+// needsBoundaryConfirmation reports whether err, the result of votes, is a refusal at a tenant's boundary that the previous attempt did not get.
+// Shards vote at different times, so one can see an active tenant, and the other the same tree before its creation or after its deletion.
+func (state *contention) needsBoundaryConfirmation(votes []vote, err error) bool {
+	isRepeated := state.hasCrossedBoundary
+	state.hasCrossedBoundary = errors.Is(err, syscall.EXDEV) &&
+		slices.ContainsFunc(votes, func(v vote) bool { return v.result.GetTenantConflict() != nil })
+	return state.hasCrossedBoundary && !isRepeated
 }
 
 // resolveTenantConflict prepares the attempt after a repeatable conflict.
