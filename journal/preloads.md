@@ -37,3 +37,8 @@ Virtual time makes no read slow, so the simulation never preloads. It was run on
 
 **Not covered.** Scans cannot be probed: listings, files with several extents, extended attributes and the presence filter. Revalidations and the checks before
 a proposal also read under the mutex. A client's operations must stay in order, and its lookup has usually loaded their keys.
+
+## A hung preload
+
+Preloading was meant to affect only speed. But a hung read under the mutex had also stopped the replica's renewals, and so moved its clients. Without the mutex they waited forever.
+The two tests of hung state reads showed that only under the race detector, where reads are slow enough to be preloaded. A preload now takes the mutex after 2 s.

@@ -11,7 +11,7 @@ import (
 )
 
 // A read of the store under the mutex delays every request of the shard. So while such reads reach the disk,
-// the records of point reads and of committed entries are loaded without it. That affects only speed.
+// the records of point reads and of committed entries are loaded without it.
 const (
 	// slowReadDuration is the mean duration of a read from which preloading pays for its goroutines. One from memory takes about 15 µs.
 	slowReadDuration = 60 * time.Microsecond
@@ -22,6 +22,8 @@ const (
 	maxPreloadRoundCount = 6
 	// maxPreloadingCount bounds the requests of one replica that preload. Further ones read under the mutex.
 	maxPreloadingCount = 128
+	// preloadTimeout is how long the replica runs beside an unfinished preload. After as long, a disk counts as hung.
+	preloadTimeout = 2 * time.Second
 )
 
 // timedStore measures the point reads of a replica's store. It is safe for concurrent use.
@@ -59,7 +61,7 @@ func (driver *Driver) startFetchLocked(probe func()) *kv.Fetch {
 func (driver *Driver) preload(fetch *kv.Fetch, probe func(), finish func(now time.Time)) {
 	for round := 1; fetch != nil; round++ {
 		driver.metrics.CountPreload()
-		fetch.ReadBase()
+		driver.readBesideReplica(fetch.ReadBase)
 		driver.handle(func(now time.Time) {
 			fetch.Finish()
 			if fetch = driver.startFetchLocked(probe); fetch == nil || round == maxPreloadRoundCount {
@@ -68,6 +70,20 @@ func (driver *Driver) preload(fetch *kv.Fetch, probe func(), finish func(now tim
 			}
 		})
 	}
+}
+
+// readBesideReplica runs read without the mutex until preloadTimeout, and then holds the mutex until read returns.
+// A replica whose disk hangs must stop renewing its region lease, because only that makes its clients leave.
+func (driver *Driver) readBesideReplica(read func()) {
+	isFinished := make(chan struct{})
+	defer close(isFinished)
+	timer := time.AfterFunc(preloadTimeout, func() {
+		driver.mu.Lock()
+		defer driver.mu.Unlock()
+		<-isFinished
+	})
+	defer timer.Stop()
+	read()
 }
 
 func (driver *Driver) preloadEntries(batch shard.Committed) {
