@@ -11,7 +11,7 @@ a plain create is not durable at `open`, and another region can miss it until `c
 | Buffer the create in the client under a lease on the name | The first design. It lost data: `link`, `rename` and `rmdir` ignored the lease, and a loser was rebound to the winner's inode. Made right, it needs every rule below, and a paused client also keeps its create outside the log. |
 | Check the right at apply | A handoff moves the right unilaterally, so creates would fail without a fault. A right that leaves and returns passes the check. |
 | Send every read of another region through the owner, so that none misses the name | An uncached miss rises from 30 to 70 or 90 ms, and waits 3 s when the owner fails. The proposal leaves at the acceptance, so a message from the creator outruns it by only about 10 ms. |
-| **The replica with the exclusive right accepts the create, and proposes it at once** | Chosen. [Creates](../docs/creates.md) has the rules. |
+| **The replica with the exclusive right accepts the create, and proposes it at once** | Chosen. [Creates](../docs/design/creates.md) has the rules. |
 
 ## Results
 

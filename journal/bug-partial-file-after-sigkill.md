@@ -17,7 +17,7 @@
 
 A process that writes by system calls to such a file system needs a name for its file, and runs no code after SIGKILL. So no fix exists in the command.
 A Kivo mount is one of them, whenever the command cannot bypass it. `O_TMPFILE` in the mount would fix that case, and was not attempted.
-The two scripts that demanded no file after `SIGKILL` were deleted: `rsync` on ext4 leaves one too, and `docs/copying.md` states it.
+The two scripts that demanded no file after `SIGKILL` were deleted: `rsync` on ext4 leaves one too, and `docs/guide/copying.md` states it.
 
 `linkat` replaces no name, so a local replacement has a temporary name between two system calls. That file is complete, as are a symbolic link, a special file and a hard link under theirs.
 

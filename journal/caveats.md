@@ -41,7 +41,7 @@ A *proof* is an argument, from source or from two equal histories, that no daemo
 | Writers of one file take turns | Attempt for plain writes. Proof for pinned leases. **Neither** for renames onto one name. | [many writers](bug-many-writers-of-one-file.md) |
 | Space returns 40 s after a mount has left | Proof while opens are not logged, and an attempt with a shorter wait. Logging them was not attempted. | [departed mount](bug-departed-mount-delays-free-space.md) |
 
-## [Mounting](../docs/mounting.md)
+## [Mounting](../docs/guide/mounting.md)
 
 Caveats that both pages state are above.
 

@@ -2,7 +2,7 @@
 
 **Problem.** Every certificate could read and change the whole volume, none could be revoked, and one site could fill the stores.
 Requests name inodes by number. So a check must work without a walk, in any shard, and add no trip.
-[Tenants and quotas](../docs/tenants.md) has the rules. The rejected options were reasoned, not built.
+[Tenants and quotas](../docs/operations/tenants.md) has the rules. The rejected options were reasoned, not built.
 
 ## Revocation
 

@@ -248,7 +248,7 @@ files in twelve directories that every region read. No run lost a saved write, s
 | `e441e6d` | 13 | 3.06 million | renames of 44 s, behind a [call to a hung disk](hung-disks.md#calls-between-nodes) | 2 with zeros and 12 `EINTR` in 0.91 million, before the fix |
 | `40438e7` | 13 | 2.36 million | 7 saves failed: their mounts stayed on a node with 1.5 s of delay until their write leases lapsed | 2.43 million, all intact |
 | `bf0836b` | 13 | 2.92 million | inconclusive: `names` timed out | 1 in 3.53 million changed to another record at a page boundary, probably across a truncation and an append |
-| `110418f`, with 17,600 returns of retained leases | 9 | 1.80 million | passed | 12 in 2.04 million failed with `EIO` when another region's partition healed, probably by [moved appends](../docs/write-leases.md#reading-unsaved-appends) |
+| `110418f`, with 17,600 returns of retained leases | 9 | 1.80 million | passed | 12 in 2.04 million failed with `EIO` when another region's partition healed, probably by [moved appends](../docs/design/write-leases.md#reading-unsaved-appends) |
 | `299b037`, with retained leases in churn | 6 | 1.81 million | passed | 1 with zeros and 1 `EINTR` in 1.64 million |
 | `294cec6` | 15 | 3.19 million | `sendfile` ended inside a record twice, on a full volume | 1 `EINTR` in 3.22 million |
 | `21eb2a3`, after [those fixes](truncated-logs.md#on-separate-machines) | 15 | 3.21 million | passed | no zeros or `EINTR` in 3.15 million; 2 concurrent reads changed to another record at offset 4,096 |

@@ -8,7 +8,7 @@ from ports import reserve_address
 
 
 class DeployedCluster(DevCluster):
-    """Runs `kivo init` and `kivo server` as docs/deploying.md does, without the proxies of `kivo dev up`."""
+    """Runs `kivo init` and `kivo server` as docs/operations/deploying.md does, without the proxies of `kivo dev up`."""
 
     def __enter__(self) -> "DeployedCluster":
         self.servers: dict[str, subprocess.Popen[bytes]] = {}

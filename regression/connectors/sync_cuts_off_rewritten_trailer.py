@@ -2,7 +2,7 @@
 
 Trigger: a mount adds elements to a JSON array, each with one pwrite that overwrites the closing bracket, as `tar -r` and
 `zip -g` overwrite their trailers. Expected: the copy is a valid state, or the path fails and the previous backup stays
-(docs/copying.md, Concurrent use). Actual: exit status 0, and a copy with the old size and the new bytes: both reads of the
+(docs/guide/copying.md, Concurrent use). Actual: exit status 0, and a copy with the old size and the new bytes: both reads of the
 third attempt follow the overwrite, so they agree. With --control the writer only appends lines.
 """
 

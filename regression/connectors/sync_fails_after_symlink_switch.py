@@ -1,6 +1,6 @@
 """`kivo sync current/ backup` leaves a partial copy if the symbolic link `current` is switched meanwhile.
 
-Trigger: a deployment renames a new link over `current`, as docs/copying.md recommends. No directory is moved or changed.
+Trigger: a deployment renames a new link over `current`, as docs/guide/copying.md recommends. No directory is moved or changed.
 Expected: a complete copy of the first release and exit status 0, as with 4f320e9. --control switches another link.
 """
 

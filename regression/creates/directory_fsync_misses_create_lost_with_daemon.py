@@ -1,5 +1,5 @@
 """Trigger: europe is cut off, and creates a file. Its daemon dies, and the create is lost with the session.
-Expected: the first fsync of the directory fails, or the name exists (docs/creates.md: that fsync is a first save). The control has no fault.
+Expected: the first fsync of the directory fails, or the name exists (docs/design/creates.md: that fsync is a first save). The control has no fault.
 """
 
 import contextlib

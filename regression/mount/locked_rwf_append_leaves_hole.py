@@ -1,7 +1,7 @@
 """Under a lock, RWF_APPEND writes at the size from before another mount's truncation, if /proc hides the caller.
 
 Trigger: a mount in another PID namespace has a log open, west truncates the log under flock, and the first mount then takes
-the lock and appends with RWF_APPEND. Expected: the log is that record (docs/mounting.md, Limits: a lock guards such an append).
+the lock and appends with RWF_APPEND. Expected: the log is that record (docs/guide/mounting.md, Limits: a lock guards such an append).
 Actual: 1,000 zeros precede it, because a lock only raises the kernel's size. --control uses a mount whose daemon sees the caller.
 """
 

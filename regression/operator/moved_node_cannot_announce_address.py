@@ -1,4 +1,4 @@
-"""Trigger: a node is stopped and moved to a new address, and is restarted first (docs/deploying.md, Changing addresses). While it is
+"""Trigger: a node is stopped and moved to a new address, and is restarted first (docs/operations/deploying.md, Changing addresses). While it is
 down the cluster map changes, here by `kivo node out-timeout`. With --empty-disk the map is unchanged, and the new host has an empty disk.
 Expected: "A node that starts at a new address announces it in the cluster map", so "the volume is healthy after each restart".
 Actual: no address is announced, and the node stays cut off. The next restart of the procedure then takes the quorum of every shard away.

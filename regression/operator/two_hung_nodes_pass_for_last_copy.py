@@ -1,6 +1,6 @@
 """Trigger: files are saved while europe is cut off. While it catches up, the disks of one node of east and one of west stop completing writes,
 and still serve reads. A low repair_rate stands in for a large volume.
-Expected (docs/replication.md): their placement groups stay, and `kivo node remove` waits, until the third node has every chunk.
+Expected (docs/design/replication.md): their placement groups stay, and `kivo node remove` waits, until the third node has every chunk.
 Actual: the check counts the copies on the two lost nodes. Both are removed, and saved chunks have no copy.
 The control kills the two nodes instead. The script needs loop devices and fsfreeze.
 """

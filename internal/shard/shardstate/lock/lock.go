@@ -1,5 +1,5 @@
 // Package lock is the replicated state machine of one shard's file locks. It
-// has no clock, I/O or goroutine. docs/sessions-and-locks.md describes the protocol.
+// has no clock, I/O or goroutine. docs/design/sessions-and-locks.md describes the protocol.
 package lock
 
 import (
