@@ -1986,7 +1986,14 @@ type Response struct {
 	// After GetUsage with a tenant that exists.
 	TenantRow *TenantRow `protobuf:"bytes,50,opt,name=tenant_row,json=tenantRow,proto3" json:"tenant_row,omitempty"`
 	// After a Write of a file that has a quota.
-	Allowance     *WriteAllowance `protobuf:"bytes,51,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	Allowance *WriteAllowance `protobuf:"bytes,51,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// After a Write, for metrics: the times from its arrival to its first proposal, from then until it last applied,
+	// and from then to this response.
+	QueueMicroseconds   uint64 `protobuf:"varint,60,opt,name=queue_microseconds,json=queueMicroseconds,proto3" json:"queue_microseconds,omitempty"`
+	CommitMicroseconds  uint64 `protobuf:"varint,61,opt,name=commit_microseconds,json=commitMicroseconds,proto3" json:"commit_microseconds,omitempty"`
+	ReleaseMicroseconds uint64 `protobuf:"varint,62,opt,name=release_microseconds,json=releaseMicroseconds,proto3" json:"release_microseconds,omitempty"`
+	// After a Write that creates a file, for metrics: several regions held its name.
+	IsNameShared  bool `protobuf:"varint,63,opt,name=is_name_shared,json=isNameShared,proto3" json:"is_name_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2152,6 +2159,34 @@ func (x *Response) GetAllowance() *WriteAllowance {
 		return x.Allowance
 	}
 	return nil
+}
+
+func (x *Response) GetQueueMicroseconds() uint64 {
+	if x != nil {
+		return x.QueueMicroseconds
+	}
+	return 0
+}
+
+func (x *Response) GetCommitMicroseconds() uint64 {
+	if x != nil {
+		return x.CommitMicroseconds
+	}
+	return 0
+}
+
+func (x *Response) GetReleaseMicroseconds() uint64 {
+	if x != nil {
+		return x.ReleaseMicroseconds
+	}
+	return 0
+}
+
+func (x *Response) GetIsNameShared() bool {
+	if x != nil {
+		return x.IsNameShared
+	}
+	return false
 }
 
 type NameState struct {
@@ -2475,7 +2510,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\x90\x06\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xc9\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -2499,7 +2534,11 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\x123\n" +
 	"\n" +
 	"tenant_row\x182 \x01(\v2\x14.kivo.meta.TenantRowR\ttenantRow\x127\n" +
-	"\tallowance\x183 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowance\"\xa3\x01\n" +
+	"\tallowance\x183 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowance\x12-\n" +
+	"\x12queue_microseconds\x18< \x01(\x04R\x11queueMicroseconds\x12/\n" +
+	"\x13commit_microseconds\x18= \x01(\x04R\x12commitMicroseconds\x121\n" +
+	"\x14release_microseconds\x18> \x01(\x04R\x13releaseMicroseconds\x12$\n" +
+	"\x0eis_name_shared\x18? \x01(\bR\fisNameShared\"\xa3\x01\n" +
 	"\tNameState\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12\x1b\n" +

@@ -737,6 +737,10 @@ func (m *Response) CloneVT() *Response {
 	r.Position = m.Position.CloneVT()
 	r.TenantRow = m.TenantRow.CloneVT()
 	r.Allowance = m.Allowance.CloneVT()
+	r.QueueMicroseconds = m.QueueMicroseconds
+	r.CommitMicroseconds = m.CommitMicroseconds
+	r.ReleaseMicroseconds = m.ReleaseMicroseconds
+	r.IsNameShared = m.IsNameShared
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]*NameState, len(rhs))
 		for k, v := range rhs {
@@ -2679,6 +2683,39 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNameShared {
+		i--
+		if m.IsNameShared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.ReleaseMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseMicroseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.CommitMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitMicroseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.QueueMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueMicroseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Allowance != nil {
 		size, err := m.Allowance.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3869,6 +3906,18 @@ func (m *Response) SizeVT() (n int) {
 	if m.Allowance != nil {
 		l = m.Allowance.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QueueMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueMicroseconds))
+	}
+	if m.CommitMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitMicroseconds))
+	}
+	if m.ReleaseMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseMicroseconds))
+	}
+	if m.IsNameShared {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8425,6 +8474,83 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueMicroseconds", wireType)
+			}
+			m.QueueMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitMicroseconds", wireType)
+			}
+			m.CommitMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseMicroseconds", wireType)
+			}
+			m.ReleaseMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNameShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNameShared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
