@@ -26,16 +26,18 @@ type recentLinks struct {
 	mu sync.Mutex
 	// current replaces previous when it is full. Both hold times at which the inode had a link.
 	current, previous map[volume.InodeID]time.Time
-	pins              map[volume.InodeID]pin
+	pins              map[volume.InodeID]linkPin
 }
 
-// pin keeps an inode recent while a call between its lookup and its open waits, as in a failover.
-type pin struct {
+// linkPin keeps an inode recent while a call between its lookup and its open waits, as in a failover.
+type linkPin struct {
 	callCount int
 	expiry    time.Time
 }
 
-func (pinned pin) isActive() bool { return pinned.callCount > 0 || time.Now().Before(pinned.expiry) }
+func (pinned linkPin) isActive() bool {
+	return pinned.callCount > 0 || time.Now().Before(pinned.expiry)
+}
 
 func (links *recentLinks) add(inode volume.InodeID, linkedTime time.Time) {
 	links.mu.Lock()
@@ -67,7 +69,7 @@ func (links *recentLinks) beginCall(inode volume.InodeID) bool {
 		return false
 	}
 	if links.pins == nil {
-		links.pins = make(map[volume.InodeID]pin)
+		links.pins = make(map[volume.InodeID]linkPin)
 	}
 	pinned := links.pins[inode]
 	pinned.callCount++
@@ -98,7 +100,7 @@ func (links *recentLinks) listPinned() []volume.InodeID {
 }
 
 func (links *recentLinks) prunePinsLocked() {
-	maps.DeleteFunc(links.pins, func(_ volume.InodeID, pinned pin) bool { return !pinned.isActive() })
+	maps.DeleteFunc(links.pins, func(_ volume.InodeID, pinned linkPin) bool { return !pinned.isActive() })
 }
 
 // listOpenInodes reads the pins first, because an open registers its handle while the pin lasts.

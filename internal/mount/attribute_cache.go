@@ -80,7 +80,7 @@ func (cache *attributeCache) mayDropMappedPages(inode client.Inode, attributes *
 
 // revokeAttributes returns when the kernel has expired the attributes of inode.
 func (cache *attributeCache) revokeAttributes(inode client.Inode) {
-	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); !cache.tryRevokeAttributes(inode); {
+	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replyProcessingTimeout}); !cache.tryRevokeAttributes(inode); {
 		time.Sleep(backoff.Next())
 	}
 }
@@ -90,7 +90,7 @@ func (cache *attributeCache) revokeAttributes(inode client.Inode) {
 func (cache *attributeCache) tryRevokeAttributes(inode client.Inode) bool {
 	cache.mu.Lock()
 	node := cache.nodes.active[inode]
-	if node == nil || !node.attributes.isRetained(time.Now()) {
+	if node == nil || !node.attributes.isInGracePeriod(time.Now()) {
 		cache.mu.Unlock()
 		return true
 	}

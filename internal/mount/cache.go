@@ -57,7 +57,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		recalls:           recallLog{seed: maphash.MakeSeed()},
 		nodes:             nodeTable{make(map[client.Inode]*node), make(map[client.Inode]retiredNode)},
 		pendingReplies:    make(pendingReplyTable),
-		pins:              pinTable{reads: make(map[*directRead]struct{}), nodes: make(map[client.Inode][]*node), unpinnedTimes: make(map[uint32]time.Time)},
+		pins:              pinnedBufferTable{reads: make(map[*directRead]struct{}), nodes: make(map[client.Inode][]*node), unpinnedTimes: make(map[uint32]time.Time)},
 	}
 	core.root.Store(uint64(client.RootInode))
 	return &kernelCache{

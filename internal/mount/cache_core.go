@@ -56,7 +56,7 @@ type cacheCore struct {
 	recalls        recallLog
 	nodes          nodeTable
 	pendingReplies pendingReplyTable
-	pins           pinTable
+	pins           pinnedBufferTable
 }
 
 // getIdentity returns the key of a node in the cache: its inode number, or an alias.

@@ -200,8 +200,8 @@ func TestTimeoutsEndBeforeTheLease(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		entry := newLeasedEntry(syscall.S_IFREG, 1)
 		assert.Equal(t, [2]time.Duration{maxKernelTimeout, maxKernelTimeout}, fixture.answerLookup(fixture.newReply(), entry))
-		entry.NameValidUntil, entry.ValidUntil = time.Now().Add(3*replySlack), time.Time{}
-		assert.Equal(t, [2]time.Duration{2 * replySlack, 0}, fixture.answerLookup(fixture.newReply(), entry))
+		entry.NameValidUntil, entry.ValidUntil = time.Now().Add(3*replyProcessingTimeout), time.Time{}
+		assert.Equal(t, [2]time.Duration{2 * replyProcessingTimeout, 0}, fixture.answerLookup(fixture.newReply(), entry))
 	})
 }
 
@@ -230,10 +230,10 @@ func TestRecallNotifiesOnlyWhatTheKernelHolds(t *testing.T) {
 		assert.Empty(t, fixture.kernel.takeNotifications(), "already revoked")
 
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
-		time.Sleep(maxKernelTimeout + replySlack + retentionTime)
+		time.Sleep(maxKernelTimeout + replyProcessingTimeout + notificationGracePeriod)
 		fixture.recall()
 		assert.Empty(t, fixture.kernel.takeNotifications(), "expired")
-		time.Sleep(retentionTime)
+		time.Sleep(notificationGracePeriod)
 		fixture.removeExpiredRecords(time.Now())
 		assert.Empty(t, fixture.names.entries.grants)
 		assert.Empty(t, fixture.nodes.active)
@@ -244,7 +244,7 @@ func TestBlockedNotificationWaitsForTheTimeout(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
 		defer fixture.kernel.block()()
-		assert.Equal(t, maxKernelTimeout+replySlack, fixture.recall())
+		assert.Equal(t, maxKernelTimeout+replyProcessingTimeout, fixture.recall())
 	})
 }
 
@@ -273,7 +273,7 @@ func TestRenameMovesNoTimeout(t *testing.T) {
 
 		expiry, needsRetry := fixture.names.prepareRename(1, names)
 		assert.False(t, needsRetry)
-		assert.Equal(t, maxKernelTimeout+replySlack, time.Until(expiry), "the name was not looked up again")
+		assert.Equal(t, maxKernelTimeout+replyProcessingTimeout, time.Until(expiry), "the name was not looked up again")
 
 		assert.Zero(t, fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))[0])
 		expiry, needsRetry = fixture.names.prepareRename(1, names)
@@ -313,7 +313,7 @@ func TestNotificationThatOvertakesItsReplyIsRepeated(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		fixture.kernel.attributesError = syscall.ENOENT
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
-		assert.GreaterOrEqual(t, fixture.recall(), replySlack)
+		assert.GreaterOrEqual(t, fixture.recall(), replyProcessingTimeout)
 
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
 		fixture.forgetNode(testInode, 2)
@@ -323,8 +323,8 @@ func TestNotificationThatOvertakesItsReplyIsRepeated(t *testing.T) {
 
 func TestLateReplyIsRevokedUnlessItsLeaseCoversIt(t *testing.T) {
 	for delay, expected := range map[time.Duration][]string{
-		2 * replySlack: nil,
-		time.Minute:    {"attributes 7", "entry a expire_only=true"},
+		2 * replyProcessingTimeout: nil,
+		time.Minute:                {"attributes 7", "entry a expire_only=true"},
 	} {
 		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 			late, entry := fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1)
@@ -335,7 +335,7 @@ func TestLateReplyIsRevokedUnlessItsLeaseCoversIt(t *testing.T) {
 			fixture.finishReply(late)
 			assert.Equal(t, expected, fixture.kernel.takeNotifications())
 			if expected == nil {
-				assert.Equal(t, maxKernelTimeout+replySlack, time.Until(fixture.names.entries.grants[testName].expiry))
+				assert.Equal(t, maxKernelTimeout+replyProcessingTimeout, time.Until(fixture.names.entries.grants[testName].expiry))
 			}
 		})
 	}
@@ -368,7 +368,7 @@ func TestChangingFileIsOpenedForDirectIO(t *testing.T) {
 		fixture.recall()
 		_, flags := fixture.open(syscall.O_RDONLY, 2)
 		assert.NotZero(t, flags&fuse.FOPEN_DIRECT_IO)
-		time.Sleep(quietTime)
+		time.Sleep(directIOPeriod)
 		_, flags = fixture.open(syscall.O_RDONLY, 2)
 		assert.Zero(t, flags&fuse.FOPEN_DIRECT_IO)
 		_, flags = fixture.open(syscall.O_RDWR|syscall.O_APPEND, 2)
@@ -446,7 +446,7 @@ func TestRevocationAfterAbortWaitsForTimeouts(t *testing.T) {
 				startTime := time.Now()
 				fixture.stopCaching()
 				fixture.revokeAll()
-				assert.Equal(t, maxKernelTimeout+replySlack, time.Since(startTime))
+				assert.Equal(t, maxKernelTimeout+replyProcessingTimeout, time.Since(startTime))
 			})
 		}
 	}
@@ -500,7 +500,7 @@ func TestBlockedDirectoryGetsOneNotification(t *testing.T) {
 		defer fixture.kernel.block()()
 		startTime := time.Now()
 		fixture.Invalidate(recalled)
-		assert.Equal(t, maxKernelTimeout+replySlack, time.Since(startTime))
+		assert.Equal(t, maxKernelTimeout+replyProcessingTimeout, time.Since(startTime))
 		assert.Len(t, fixture.kernel.takeNotifications(), 1)
 	})
 }

@@ -129,7 +129,7 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 		fileSystem.logger.Warn("the session did not end cleanly; writes that were never synced may be lost", "error", closeErr)
 	}
 	// A successor marks the file of every slot that is still dirty.
-	fileSystem.files.settleFiles(fileSystem.isSettled)
+	fileSystem.files.settleFiles(fileSystem.isCommittedOrMarkedLost)
 	return err
 }
 

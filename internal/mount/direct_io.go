@@ -8,8 +8,8 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
-// quietTime is how long after a change by another mount a file is opened for direct I/O.
-const quietTime = time.Second
+// directIOPeriod is how long after a change by another mount a file is opened for direct I/O.
+const directIOPeriod = time.Second
 
 // usesDirectIOLocked decides the I/O mode of file, which is fixed from its open on.
 //
@@ -25,7 +25,7 @@ func (cache *pageCache) usesDirectIOLocked(file *openFile, node *node, attribute
 	// A program is read by its mappings, and each mmap of a direct descriptor drops all pages of the file.
 	wasResized := attributes.IsResized && file.flags&executeFlag == 0
 	mayBeResized := wasResized || attributes.Size == 0 || file.isWritable() || node.content.GetFileCounts().Writers > 0
-	isChanging := !isLeasedAs(file.inode, attributes) || time.Since(node.content.GetRecallTime()) < quietTime
+	isChanging := !isLeasedAs(file.inode, attributes) || time.Since(node.content.GetRecallTime()) < directIOPeriod
 	// Otherwise fuse_file_mmap would refuse MAP_SHARED.
 	return (mayBeResized || isChanging) && cache.canMapDirectFiles()
 }

@@ -68,7 +68,7 @@ func (handler *handler) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse
 	defer table.mu.Unlock()
 	table.lastNumber++
 	out.Fh = table.lastNumber
-	if err := handler.retentions.addReferences(handler.inodes, retentionKey{directoryHandle: out.Fh}, inode, 1); err != nil {
+	if err := handler.references.addReferences(handler.inodes, referenceKey{directoryHandle: out.Fh}, inode, 1); err != nil {
 		return getStatus(err)
 	}
 	table.addLocked(out.Fh, inode, identity)
@@ -77,7 +77,7 @@ func (handler *handler) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse
 
 // ReleaseDir follows the last read of the directory.
 func (handler *handler) ReleaseDir(input *fuse.ReleaseIn) {
-	handler.retentions.removeReferences(retentionKey{directoryHandle: input.Fh}, 1, nil)
+	handler.references.removeReferences(referenceKey{directoryHandle: input.Fh}, 1, nil)
 	table := handler.directories
 	table.mu.Lock()
 	released := table.directories[input.Fh]

@@ -69,7 +69,7 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		// The supervisor can try again. An eviction or an alias would cost the directory's users their paths.
 		return 0, syscall.EAGAIN
 	}
-	if handler.placeDirectory(directory, name) {
+	if handler.claimDirectoryPosition(directory, name) {
 		return directory, nil
 	}
 	// Callers other than a rename keep their alias, because a change invalidates working directories and mounts in it.
@@ -80,7 +80,7 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 // followMove returns the node for a reply that may make the kernel move a directory, and watches that move.
 func (handler *handler) followMove(request dentry.MoveRequest) client.Inode {
 	if request.MayBeRename {
-		handler.cache.names.noteSpentRetry(request.ThreadID)
+		handler.cache.names.recordKernelRetry(request.ThreadID)
 	}
 	go handler.watchMove(request.Directory, request.Name)
 	return request.Directory
@@ -149,9 +149,9 @@ func (fileSystem *fileSystem) confirmMove(directory client.Inode, name client.Na
 	}
 }
 
-// placeDirectory claims name as the position of directory. It evicts the node from
+// claimDirectoryPosition claims name as the position of directory. It evicts the node from
 // under another parent first, and reports false if that is blocked or the node is in use.
-func (handler *handler) placeDirectory(directory client.Inode, name client.Name) bool {
+func (handler *handler) claimDirectoryPosition(directory client.Inode, name client.Name) bool {
 	cache := handler.cache
 	old, isClaimed := handler.tree.ClaimPosition(directory, name)
 	if isClaimed {

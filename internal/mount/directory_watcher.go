@@ -93,7 +93,7 @@ func (watcher *directoryWatcher) handleRecall(invalidation *client.Invalidation)
 
 // mayBeInUseLocked reports false if the last scan did not find directory, and no path walk can have entered it since.
 func (watcher *directoryWatcher) mayBeInUseLocked(directory client.Inode, replyTime time.Time) bool {
-	return watcher.used[directory] || !replyTime.Add(maxKernelTimeout+replySlack+scanDelay).Before(watcher.usedTime)
+	return watcher.used[directory] || !replyTime.Add(maxKernelTimeout+replyProcessingTimeout+scanDelay).Before(watcher.usedTime)
 }
 
 // handleExpiry is called when no recall will arrive for the directories for which isAffected returns true.
@@ -258,7 +258,7 @@ func (fileSystem *fileSystem) listUsedDirectories() map[client.Inode]bool {
 	if err != nil {
 		fileSystem.logger.Warn("cannot list the working directories, which may then not follow renames", "error", err)
 	}
-	leaves, root := fileSystem.retentions.listOpenDirectories(), client.Inode(fileSystem.cache.root.Load())
+	leaves, root := fileSystem.references.listOpenDirectories(), client.Inode(fileSystem.cache.root.Load())
 	for _, inode := range workingDirectories {
 		leaves = append(leaves, client.Inode(inode))
 	}
@@ -272,10 +272,10 @@ func (fileSystem *fileSystem) listUsedDirectories() map[client.Inode]bool {
 }
 
 // listOpenDirectories includes those that a previous daemon opened.
-func (table *retentionTable) listOpenDirectories() (directories []client.Inode) {
+func (table *inodeReferenceTable) listOpenDirectories() (directories []client.Inode) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	for key, retained := range table.retentions {
+	for key, retained := range table.references {
 		if key.directoryHandle != 0 {
 			directories = append(directories, retained.inode)
 		}

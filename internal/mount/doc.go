@@ -40,7 +40,7 @@
 //  7. directoryTable.mu, fileTable.mu and directoryWatcher.mu.
 //  8. cacheCore.mu.
 //  9. The mutex of each content.Inode.
-//  10. openFile.mu, retentionTable.mu, the mutexes of package dentry, and all others. None is taken under another.
+//  10. openFile.mu, inodeReferenceTable.mu, the mutexes of package dentry, and all others. None is taken under another.
 //
 // Notifications and the supervisor's system calls run against this order. An entry notification takes lock 2 exclusively and
 // a path walk shares it, some calls on an inode take lock 3, and a drop of pages or a raise of the size takes lock 4. A recall

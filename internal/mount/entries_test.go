@@ -15,13 +15,13 @@ import (
 )
 
 func TestPresentNameIsOnlyExpiredAndOnlyAfterItsReply(t *testing.T) {
-	const writeDelay = replySlack / 4
+	const writeDelay = replyProcessingTimeout / 4
 	for _, mode := range []uint32{syscall.S_IFDIR, syscall.S_IFREG} {
 		for _, test := range []struct {
 			threadID uint32
 			state    threadinfo.SchedulingState
 			expected time.Duration
-		}{{1, threadinfo.SchedulingState{}, writeDelay}, {1, threadinfo.SchedulingState{IsHidden: true}, replySlack}, {0, threadinfo.SchedulingState{}, replySlack}} {
+		}{{1, threadinfo.SchedulingState{}, writeDelay}, {1, threadinfo.SchedulingState{IsHidden: true}, replyProcessingTimeout}, {0, threadinfo.SchedulingState{}, replyProcessingTimeout}} {
 			runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 				fixture.readScheduling = func(uint32) threadinfo.SchedulingState { return test.state }
 				lookup := fixture.newReply()
@@ -71,7 +71,7 @@ func TestReplyThatMayDropPagesGetsNoEntryTimeout(t *testing.T) {
 		fixture.answerLookup(fixture.newReply(), entry)
 		entry.Size++
 		assert.Zero(t, fixture.answerLookup(fixture.newReply(), entry)[0])
-		time.Sleep(replySlack)
+		time.Sleep(replyProcessingTimeout)
 		assert.NotZero(t, fixture.answerLookup(fixture.newReply(), entry)[0])
 	})
 }

@@ -107,7 +107,7 @@ func (table *entryTable) suspendTimeouts(directory client.Inode, deadline time.T
 
 // removeExpired returns the count of the remaining records.
 func (table *entryTable) removeExpired(now time.Time) int {
-	maps.DeleteFunc(table.grants, func(_ client.Name, entry entryGrant) bool { return !entry.isRetained(now) })
+	maps.DeleteFunc(table.grants, func(_ client.Name, entry entryGrant) bool { return !entry.isInGracePeriod(now) })
 	maps.DeleteFunc(table.busyDirectories, func(_ client.Inode, deadline time.Time) bool { return now.After(deadline) })
 	table.renames.removeExpired(now)
 	return len(table.grants) + len(table.renames.sources) + len(table.busyDirectories)

@@ -51,7 +51,7 @@ func (cache *sizeCache) watchErasure(pending erasure) {
 	defer pending.node.content.EndErasureWatch(pending.Erasure)
 	deadline := time.Now().Add(maxSizePinTime)
 	pollUntil := func(hasFinished func() bool) {
-		for backoff := (wait.Backoff{Min: blockedNotificationTimeout, Max: replySlack}); !hasFinished(); {
+		for backoff := (wait.Backoff{Min: blockedNotificationTimeout, Max: replyProcessingTimeout}); !hasFinished(); {
 			if wait.UntilClosed(pending.Finished(), backoff.Next()) || !time.Now().Before(deadline) {
 				return
 			}

@@ -61,7 +61,7 @@ func TestOnlyAProofEndsAnErasure(t *testing.T) {
 				require.False(t, fixture.isReleased.Load(), "the lease was released while the caller slept")
 				require.ErrorIs(t, fixture.checkWriteBack(erasedPage), content.ErrErasedPage)
 				prove(fixture)
-				time.Sleep(replySlack)
+				time.Sleep(replyProcessingTimeout)
 				require.NoError(t, fixture.checkWriteBack(erasedPage))
 				require.True(t, fixture.isReleased.Load())
 			})

@@ -23,12 +23,12 @@ type fileSystem struct {
 	metrics          *metrics
 	table            *supervisor.HandleTable
 	cache            *kernelCache
-	names            *dentry.History
+	names            *dentry.NameHistory
 	aliases          *dentry.AliasTable
 	tree             *dentry.Tree
 	files            *fileTable
 	directories      *directoryTable
-	retentions       *retentionTable
+	references       *inodeReferenceTable
 	threadGroups     *lru.Cache[fuse.Caller, threadGroups]
 	directoryWatcher *directoryWatcher
 	// pruneNode is [supervisor.Link.PruneNode].
@@ -62,12 +62,12 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		metrics:      metrics,
 		table:        table,
 		cache:        cache,
-		names:        dentry.NewHistory(table, retentionTime, cache.isInKernel),
+		names:        dentry.NewNameHistory(table, notificationGracePeriod, cache.isInKernel),
 		aliases:      dentry.NewAliasTable(table),
 		tree:         dentry.NewTree(table, dentry.MoveTimeouts{Lock: directoryLockTimeout, Quiet: mutationQuietTime, Retry: renameRetryTimeout}),
 		files:        newFileTable(table),
 		directories:  newDirectoryTable(),
-		retentions:   newRetentionTable(table),
+		references:   newInodeReferenceTable(table),
 		threadGroups: newGroupsCache(),
 		lockWaiters:  make(chan struct{}, maxLockWaiterCount),
 		isRestart:    table.GetCapabilities() != 0,
@@ -82,7 +82,7 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Inode) {
 	fileSystem.inodes = inodes
 	fileSystem.files.retainInheritedFiles(inodes)
-	fileSystem.retentions.retainInherited(inodes)
+	fileSystem.references.retainInherited(inodes)
 	fileSystem.cache.root.Store(uint64(root))
 	for _, file := range fileSystem.files.getAll() {
 		fileSystem.cache.pages.adoptFile(file)

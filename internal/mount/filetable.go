@@ -36,8 +36,8 @@ type openFile struct {
 	isLost bool
 	// handle is nil until a file of a previous daemon is used again.
 	handle atomic.Pointer[client.Handle]
-	// endRetention is set for a file of a previous daemon. Guarded by fileTable.mu.
-	endRetention func()
+	// releaseInode is set for a file of a previous daemon. Guarded by fileTable.mu.
+	releaseInode func()
 	// hasClearedCapabilities is set once the file is known to have no security.capability.
 	hasClearedCapabilities atomic.Bool
 	// mappingLockDone is nil until the first write-back, and is closed when the mapping lock is granted or refused.
@@ -198,7 +198,7 @@ func (table *fileTable) retainInheritedFiles(inodes *client.InodeClient) {
 	defer table.mu.Unlock()
 	for _, file := range table.files {
 		if file != nil {
-			file.endRetention = inodes.Retain(file.inode)
+			file.releaseInode = inodes.Retain(file.inode)
 		}
 	}
 }
@@ -241,8 +241,8 @@ func (table *fileTable) getAll() []*openFile {
 func (table *fileTable) removeFile(file *openFile) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	if file.endRetention != nil {
-		file.endRetention()
+	if file.releaseInode != nil {
+		file.releaseInode()
 	}
 	table.files[file.number-1] = nil
 	if retainDirtySlot(file.slot) {

@@ -68,7 +68,7 @@ func (cache *mappingCache) hasDirectRead(threadID uint32) bool {
 
 // waitForForeignReads precedes the eviction for a recall, because the reads may need further fills.
 func (cache *mappingCache) waitForForeignReads(lease *mappingLease) {
-	deadline, backoff := time.Now().Add(maxForeignReadWaitTime), wait.Backoff{Min: foreignReadPollInterval, Max: replySlack}
+	deadline, backoff := time.Now().Add(maxForeignReadWaitTime), wait.Backoff{Min: foreignReadPollInterval, Max: replyProcessingTimeout}
 	for ; lease.pin.IsValid() && time.Now().Before(deadline); time.Sleep(backoff.Next()) {
 		select {
 		case isFound := <-cache.searchForeignReads(lease):

@@ -10,20 +10,22 @@ import (
 // grant is a timeout that the kernel has been given.
 type grant struct {
 	grantTime time.Time
-	// expiry is when the kernel's timeout has expired. It includes replySlack.
+	// expiry is when the kernel's timeout has expired. It includes replyProcessingTimeout.
 	expiry time.Time
 }
 
-func (grant grant) isRetained(now time.Time) bool { return now.Before(grant.expiry.Add(retentionTime)) }
+func (grant grant) isInGracePeriod(now time.Time) bool {
+	return now.Before(grant.expiry.Add(notificationGracePeriod))
+}
 
 // isInTransit reports whether the kernel may not have processed the reply yet.
 func (grant grant) isInTransit(now time.Time) bool {
-	return now.Before(grant.grantTime.Add(replySlack))
+	return now.Before(grant.grantTime.Add(replyProcessingTimeout))
 }
 
 func (grant *grant) extend(now time.Time, timeout time.Duration) {
 	grant.grantTime = now
-	if expiry := now.Add(timeout + replySlack); expiry.After(grant.expiry) {
+	if expiry := now.Add(timeout + replyProcessingTimeout); expiry.After(grant.expiry) {
 		grant.expiry = expiry
 	}
 }

@@ -104,7 +104,7 @@ func (handler *handler) removeTarget(ctx context.Context, name client.Name, muta
 	if errors.Is(err, syscall.ESTALE) || err == nil && current.LinkCount == 0 {
 		return mutate(ctx)
 	}
-	handler.cache.names.noteSpentRetry(handler.reply.threadID)
+	handler.cache.names.recordKernelRetry(handler.reply.threadID)
 	return syscall.ESTALE
 }
 

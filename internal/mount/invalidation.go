@@ -101,7 +101,7 @@ func (cache *kernelCache) revokeAll() {
 func (cache *kernelCache) correctLateReply(reply *reply) {
 	cache.mu.Lock()
 	now := time.Now()
-	isCovered := !cache.recalls.isStopped && reply.leaseEnd.After(now.Add(maxKernelTimeout+replySlack))
+	isCovered := !cache.recalls.isStopped && reply.leaseEnd.After(now.Add(maxKernelTimeout+replyProcessingTimeout))
 	for _, name := range reply.granted.Names {
 		cache.names.entries.restartGrant(name, now)
 		isCovered = isCovered && !cache.recalls.overlaps(reply, name)

@@ -65,7 +65,7 @@ func cleanSlot(slot *supervisor.Slot) {
 func (fileSystem *fileSystem) recordSave(file *openFile) {
 	inode := fileSystem.getFileInode(file)
 	if fileSystem.inodes.HasUnsyncedLoss(inode) {
-		fileSystem.files.settleFiles(fileSystem.isSettled)
+		fileSystem.files.settleFiles(fileSystem.isCommittedOrMarkedLost)
 	}
 	var others []*openFile
 	fileSystem.cache.mu.Lock()
@@ -87,7 +87,7 @@ func (fileSystem *fileSystem) recordSave(file *openFile) {
 // recordPublication precedes the reply to a successful rename or link. That has saved its file, which the next daemon must not mark.
 // The kernel's name need not have led to that file, so this checks all dirty slots.
 func (fileSystem *fileSystem) recordPublication() {
-	fileSystem.files.settleFiles(fileSystem.isSettled)
+	fileSystem.files.settleFiles(fileSystem.isCommittedOrMarkedLost)
 }
 
 // checkFirstSave refuses to open a file for reading that lost writes before its first save. PHP's move_uploaded_file and
@@ -143,15 +143,17 @@ func (table *fileTable) getDirtyFiles() (dirty []*openFile) {
 	return dirty
 }
 
-// settleFiles cleans the slots of the files for which isSettled holds, and returns the number of dirty ones that remain.
-func (table *fileTable) settleFiles(isSettled func(*openFile) bool) (dirtyCount int) {
+// settleFiles cleans the slots of the files for which isCommittedOrMarkedLost holds, and returns the number of dirty ones that remain.
+func (table *fileTable) settleFiles(isCommittedOrMarkedLost func(*openFile) bool) (dirtyCount int) {
 	for _, file := range table.getDirtyFiles() {
 		// While a slot is dirty, the next daemon fails all descriptors of its file. Afterwards only those with IsLost.
 		hadLostWrites := file.hasLostWrites()
 		if hadLostWrites && file.slot.IsDirty.Load() {
 			table.recordLostReads(file.inode)
 		}
-		if !file.settle(func(file *openFile) bool { return isSettled(file) && file.hasLostWrites() == hadLostWrites }) {
+		if !file.settle(func(file *openFile) bool {
+			return isCommittedOrMarkedLost(file) && file.hasLostWrites() == hadLostWrites
+		}) {
 			dirtyCount++
 		}
 	}
@@ -190,13 +192,13 @@ func (file *openFile) recordLoss() {
 }
 
 // settle cleans the slot, and reports whether it could.
-func (file *openFile) settle(isSettled func(*openFile) bool) bool {
+func (file *openFile) settle(isCommittedOrMarkedLost func(*openFile) bool) bool {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	if file.isSlotFreed {
 		return true
 	}
-	if file.startedChanges != file.finishedChanges || !isSettled(file) {
+	if file.startedChanges != file.finishedChanges || !isCommittedOrMarkedLost(file) {
 		return false
 	}
 	// Under a later daemon, fsync and close must still report the loss.
@@ -261,8 +263,8 @@ func (fileSystem *fileSystem) markInheritedLosses() {
 	}
 }
 
-// isSettled also copies the client's unsynced loss to the slot of file. The loss of a settled change is known by then.
-func (fileSystem *fileSystem) isSettled(file *openFile) bool {
+// isCommittedOrMarkedLost also copies the client's unsynced loss to the slot of file. The loss of a settled change is known by then.
+func (fileSystem *fileSystem) isCommittedOrMarkedLost(file *openFile) bool {
 	state := fileSystem.inodes.GetInheritedState(fileSystem.getFileInode(file))
 	file.recordStateLocked(state)
 	file.slot.HasUnsyncedLoss.Store(state.HasUnsyncedLoss)

@@ -38,7 +38,7 @@ func (server *server) runMaintenance(ctx context.Context) {
 		server.scaler.Adjust(now)
 		oldestStartTime := server.getOldestQueryTime()
 		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime)
-		recordCount += fileSystem.files.settleFiles(fileSystem.isSettled)
+		recordCount += fileSystem.files.settleFiles(fileSystem.isCommittedOrMarkedLost)
 		recordCount += server.retireIdleWorkers(now)
 		renewer.renewFiles(ctx)
 		if fileSystem.splitAppends.count.Load() > 0 {

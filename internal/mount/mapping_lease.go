@@ -39,7 +39,7 @@ type mappingState struct {
 	fileCount int
 	// lockHold is nil unless direct reads into a mapping hold the inode's lock or wait for it.
 	lockHold *inodeLockHold
-	pins     pinState
+	pins     pinnedBufferState
 	// mapperThreads holds threads that have opened or filled the file while fileCount was positive.
 	mapperThreads map[uint32]bool
 	// lease is nil unless it is held. isLeasing is set while runMappingLeases runs.

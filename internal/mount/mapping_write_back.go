@@ -100,7 +100,7 @@ func (cache *mappingCache) waitForCopiedPages(lease *mappingLease) {
 		defer close(synced)
 		_ = cache.callWriteBack(lease, cache.kernel.SyncFile) // A write-back that comes too late reports its own failure.
 	}()
-	for deadline := time.Now().Add(maxSyncTime); !wait.UntilClosed(synced, replySlack) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(maxSyncTime); !wait.UntilClosed(synced, replyProcessingTimeout) && time.Now().Before(deadline); {
 		if locked, _ := lease.node.content.FindSkippedPages(content.WholeFile, false); !locked.IsEmpty() {
 			return
 		}

@@ -36,7 +36,7 @@ func (cache *nameCache) grantEntry(reply *reply, name client.Name, entry *client
 		}
 		// A file that was just saved is often renamed next, which then needs no retry.
 		node := cache.nodes.useNode(entry.Inode, now)
-		if now.Sub(node.saveTime) < quietTime || !cache.canExpireEntries() || cache.recalls.overlaps(reply, getInodeKey(entry.Inode)) || !node.addName(reply, name) {
+		if now.Sub(node.saveTime) < directIOPeriod || !cache.canExpireEntries() || cache.recalls.overlaps(reply, getInodeKey(entry.Inode)) || !node.addName(reply, name) {
 			return 0
 		}
 	}
@@ -86,8 +86,8 @@ func (cache *nameCache) endRefusal(threadID uint32, names []client.Name) {
 	cache.entries.renames.endRefusal(threadID, names)
 }
 
-// noteSpentRetry keeps prepareRename from refusing a call of threadID that the kernel may already have repeated.
-func (cache *nameCache) noteSpentRetry(threadID uint32) {
+// recordKernelRetry keeps prepareRename from refusing a call of threadID that the kernel may already have repeated.
+func (cache *nameCache) recordKernelRetry(threadID uint32) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.entries.renames.spentThreads[threadID] = time.Now().Add(renameRetryTimeout)
@@ -150,7 +150,7 @@ func (cache *nameCache) revokeEntry(name client.Name, isOwn bool, blocked <-chan
 		return blocked
 	}
 	now := time.Now()
-	if !entry.isRetained(now) {
+	if !entry.isInGracePeriod(now) {
 		return nil
 	}
 	// The name may be unchanged, and removing its entry would detach the mounts on and below it and break getcwd.
@@ -173,7 +173,7 @@ func (cache *nameCache) revokeEntry(name client.Name, isOwn bool, blocked <-chan
 		return nil
 	}
 	// A timeout that was about to expire anyway says nothing about the lock.
-	if entry.expiry.Sub(now) > 2*replySlack {
+	if entry.expiry.Sub(now) > 2*replyProcessingTimeout {
 		cache.metrics.expiredRecalls.Inc()
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
@@ -185,14 +185,14 @@ func (cache *nameCache) revokeEntry(name client.Name, isOwn bool, blocked <-chan
 // waitForEntryReplies returns when no reply can start the timeout of name any more.
 // A revalidation holds no lock, so it would undo a notification that only expires the entry.
 func (cache *nameCache) waitForEntryReplies(name client.Name, entry *entryGrant) {
-	time.Sleep(time.Until(entry.anonymousTime.Add(replySlack)))
+	time.Sleep(time.Until(entry.anonymousTime.Add(replyProcessingTimeout)))
 	cache.waitForPendingReplies(name, &entry.grant)
 }
 
 // notifyEntry reports whether the kernel has dropped entry. Recent kernels search for the name before they
 // wait for the directory lock, so ENOENT proves nothing while a lookup is about to add the name.
 func (cache *nameCache) notifyEntry(name client.Name, entry entryGrant, isExpireOnly bool) bool {
-	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); ; {
+	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replyProcessingTimeout}); ; {
 		isInTransit := cache.checkTransit(name, &entry.grant)
 		cache.metrics.countNotification("entry")
 		err := cache.kernel.InvalidateEntry(cache.getNodeID(name.Directory), name.Name, isExpireOnly)

@@ -23,7 +23,7 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 	out.SetAttrTimeout(timeout)
 	encodeAttributes(&entry.Attributes, &out.Attr)
 	if out.IsFifo() && !dentry.IsAlias(identity) {
-		if err := handler.retentions.addReferences(handler.inodes, retentionKey{node: identity}, identity, 1); err != nil {
+		if err := handler.references.addReferences(handler.inodes, referenceKey{node: identity}, identity, 1); err != nil {
 			handler.logger.Warn("an open FIFO may be collected after its unlink", "inode", identity, "error", err)
 		}
 	}
@@ -71,7 +71,7 @@ func (handler *handler) Forget(nodeID, lookupCount uint64) {
 		handler.aliases.ForgetAlias(identity, lookupCount)
 	} else {
 		handler.names.ForgetNode(identity, lookupCount)
-		handler.retentions.removeReferences(retentionKey{node: identity}, lookupCount, handler.cache.isInKernel)
+		handler.references.removeReferences(referenceKey{node: identity}, lookupCount, handler.cache.isInKernel)
 		handler.tree.ForgetDirectory(identity, lookupCount)
 	}
 }
@@ -108,7 +108,7 @@ func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fus
 			return err
 		}
 		identity = entry.Inode
-		if entry.IsDirectory() && !handler.placeDirectory(entry.Inode, key) {
+		if entry.IsDirectory() && !handler.claimDirectoryPosition(entry.Inode, key) {
 			alias := dentry.Alias{Inode: entry.Inode, Name: key, FileType: syscall.S_IFDIR, IsSingleUse: true}
 			if identity, err = handler.aliases.AddAlias(alias); err != nil {
 				return err

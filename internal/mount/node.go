@@ -71,14 +71,14 @@ func (node *node) noteContent(attributes *client.Attributes, now time.Time) {
 }
 
 func (node *node) isInUse(now time.Time) bool {
-	return len(node.names) > 0 || node.attributes.isRetained(now) || node.mapping.isLeasing || node.links.isRemoving(now) ||
+	return len(node.names) > 0 || node.attributes.isInGracePeriod(now) || node.mapping.isLeasing || node.links.isRemoving(now) ||
 		node.truncation.isInProgress() || node.content.IsInUse()
 }
 
 // addName makes a recall of the inode revoke name too. It reports false if that would be unreliable for the request of reply.
 func (node *node) addName(reply *reply, name client.Name) bool {
 	// For a new size or mtime the caller drops pages, and may sleep, before it starts the timeout.
-	if reply.startTime.Sub(node.contentChangeTime) < replySlack {
+	if reply.startTime.Sub(node.contentChangeTime) < replyProcessingTimeout {
 		return false
 	}
 	if !slices.Contains(node.names, name) && len(node.names) < maxCachedNameCount {

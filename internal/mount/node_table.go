@@ -53,8 +53,8 @@ func (table *nodeTable) forgetNode(inode client.Inode, lookupCount uint64) {
 // retireUnusedNodes keeps the nodes with events that requests which started at oldestStartTime or later must know.
 func (table *nodeTable) retireUnusedNodes(entries *entryTable, oldestStartTime, now time.Time) {
 	maps.DeleteFunc(table.active, func(inode client.Inode, node *node) bool {
-		node.names = slices.DeleteFunc(node.names, func(name client.Name) bool { return !entries.grants[name].isRetained(now) })
-		if node.isInUse(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
+		node.names = slices.DeleteFunc(node.names, func(name client.Name) bool { return !entries.grants[name].isInGracePeriod(now) })
+		if node.isInUse(now) || oldestStartTime.Sub(node.lastUse) < notificationGracePeriod {
 			return false
 		}
 		if !node.isForgotten {

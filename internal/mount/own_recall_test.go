@@ -50,7 +50,7 @@ func TestGetAttrRevealsNoChangeWhileTheKernelCachesOlderAttributes(t *testing.T)
 		}
 		// The first reply has no timeout, because the kernel's permissions are unknown.
 		getAttributes()
-		time.Sleep(2 * replySlack)
+		time.Sleep(2 * replyProcessingTimeout)
 		cached := getAttributes()
 		require.Equal(t, maxKernelTimeout, cached.Timeout())
 

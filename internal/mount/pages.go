@@ -37,7 +37,7 @@ func (cache *pageCache) observeVersionLocked(reply *reply, inode client.Inode, n
 			deadline = reply.startTime.Add(volume.LeaseTerm)
 		}
 		// The request may have begun before a suspend.
-		deadline = suspend.AdjustDeadline(deadline, volume.LeaseTerm, time.Now()).Add(-replySlack)
+		deadline = suspend.AdjustDeadline(deadline, volume.LeaseTerm, time.Now()).Add(-replyProcessingTimeout)
 	}
 	cache.performLocked(inode, node, node.content.ConfirmVersion(attributes.ContentVersion, deadline))
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // pendingReply is the last reply with timeouts that one thread was sent. The thread itself starts them when it
-// wakes, which an overloaded host can delay far beyond replySlack. A notification before then would be undone.
+// wakes, which an overloaded host can delay far beyond replyProcessingTimeout. A notification before then would be undone.
 type pendingReply struct {
 	grantTime time.Time
 	// keys are names, and inodes with an empty name.
@@ -40,7 +40,7 @@ func (table pendingReplyTable) addKey(reply *reply, key client.Name) {
 // removeExpired forgets the replies whose grants are no longer notified.
 func (table pendingReplyTable) removeExpired(now time.Time) {
 	maps.DeleteFunc(table, func(_ uint32, last *pendingReply) bool {
-		return now.Sub(last.grantTime) > maxKernelTimeout+replySlack+retentionTime
+		return now.Sub(last.grantTime) > maxKernelTimeout+replyProcessingTimeout+notificationGracePeriod
 	})
 }
 
@@ -78,7 +78,7 @@ func (cache *cacheCore) waitForPendingReply(threadID uint32, last *pendingReply)
 		defer cache.mu.Unlock()
 		return cache.pendingReplies[threadID] == last
 	}
-	transitEnd := last.grantTime.Add(replySlack)
+	transitEnd := last.grantTime.Add(replyProcessingTimeout)
 	for !last.isWritten.Load() && time.Now().Before(transitEnd) {
 		time.Sleep(firstRetryDelay)
 	}

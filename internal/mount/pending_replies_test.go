@@ -12,7 +12,7 @@ import (
 	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
-const starvationTime = 5 * replySlack
+const starvationTime = 5 * replyProcessingTimeout
 
 // starveThreads makes every thread runnable, with no CPU time for starvationTime. It returns when that ends.
 func (fixture *cacheFixture) starveThreads() (scheduleTime time.Time) {
@@ -31,7 +31,7 @@ func TestGetAttrWaitsForATruncatingThreadThatGetsNoProcessor(t *testing.T) {
 		hasWaited, err := fixture.sizes.waitForTruncation(t.Context(), testInode, 2)
 		require.NoError(t, err)
 		require.True(t, hasWaited)
-		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replySlack))
+		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replyProcessingTimeout))
 	})
 }
 
@@ -40,7 +40,7 @@ func TestNotificationWaitsForARecipientThatGetsNoProcessor(t *testing.T) {
 		scheduleTime, lookup := fixture.starveThreads(), fixture.newReply()
 		lookup.threadID = 1
 		fixture.answerLookup(lookup, newLeasedEntry(syscall.S_IFDIR, 1))
-		time.Sleep(2 * replySlack)
+		time.Sleep(2 * replyProcessingTimeout)
 		recalled := make(chan time.Duration)
 		go func() { recalled <- fixture.recall() }()
 		time.Sleep(time.Until(scheduleTime))

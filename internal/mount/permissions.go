@@ -76,13 +76,13 @@ func (state *permissionState) noteDiscard(now time.Time) {
 }
 
 func (state *permissionState) updatePending(now time.Time) {
-	if state.isPending && !state.acceptTime.IsZero() && now.Sub(state.acceptTime) > replySlack {
+	if state.isPending && !state.acceptTime.IsZero() && now.Sub(state.acceptTime) > replyProcessingTimeout {
 		state.isPending, state.isOwnerPending = false, false
 	}
 }
 
 func (state *permissionState) mayDiscard(reply *reply) bool {
-	return state.isPending && reply.startTime.Sub(state.discardTime) < replySlack
+	return state.isPending && reply.startTime.Sub(state.discardTime) < replyProcessingTimeout
 }
 
 // noteReply records the permissions of a reply. It reports false, and records nothing, if
@@ -162,13 +162,13 @@ func (handler *handler) requireCurrentPermissions(header *fuse.InHeader, identit
 		return nil
 	}
 	// The retry must start after the events that can discard its reply.
-	time.Sleep(replySlack)
+	time.Sleep(replyProcessingTimeout)
 	// A SETATTR with these permissions or later ones stores them as a reload would. A call on a descriptor has no retry.
 	if forced := getState().lastSetAttr; forced.coversState(&repliedState) {
-		time.Sleep(time.Until(forced.replyTime.Add(replySlack)))
+		time.Sleep(time.Until(forced.replyTime.Add(replyProcessingTimeout)))
 		return nil
 	}
-	cache.names.noteSpentRetry(header.Pid)
+	cache.names.recordKernelRetry(header.Pid)
 	return syscall.ESTALE
 }
 

@@ -50,7 +50,7 @@ func (fixture *cacheFixture) answerGetAttr(started *reply, change permissionChan
 }
 
 func TestChangedPermissionsAreNotCachedUntilTheKernelHasThem(t *testing.T) {
-	for _, idleTime := range []time.Duration{2 * replySlack, time.Minute} {
+	for _, idleTime := range []time.Duration{2 * replyProcessingTimeout, time.Minute} {
 		runForEachPermissionChange(t, func(t *testing.T, fixture *cacheFixture, change permissionChange, isChown bool) {
 			fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1))
 			fixture.recall()
@@ -59,7 +59,7 @@ func TestChangedPermissionsAreNotCachedUntilTheKernelHasThem(t *testing.T) {
 			timeout, isReloaded := fixture.answerGetAttr(fixture.newReply(), change, true)
 			assert.Zero(t, timeout, "a notification would make the kernel discard this reply")
 			assert.Equal(t, isChown, isReloaded)
-			time.Sleep(2 * replySlack)
+			time.Sleep(2 * replyProcessingTimeout)
 			timeout, _ = fixture.answerGetAttr(fixture.newReply(), change, true)
 			assert.Equal(t, maxKernelTimeout, timeout)
 		})
@@ -75,7 +75,7 @@ func TestReplyThatOverlapsOlderPermissionsWaitsForReload(t *testing.T) {
 		_, isReloaded = fixture.answerGetAttr(newer, change, false)
 		assert.True(t, isReloaded)
 
-		time.Sleep(replySlack)
+		time.Sleep(replyProcessingTimeout)
 		_, isReloaded = fixture.answerGetAttr(fixture.newReply(), change, false)
 		assert.False(t, isReloaded)
 	})
@@ -93,7 +93,7 @@ func TestReplyThatOvertakesASetAttrWaitsForReload(t *testing.T) {
 		_, isReloaded := fixture.answerGetAttr(overlapping, change, false)
 		assert.True(t, isReloaded)
 
-		time.Sleep(2 * replySlack)
+		time.Sleep(2 * replyProcessingTimeout)
 		timeout, _ := fixture.answerGetAttr(fixture.newReply(), change, true)
 		assert.Equal(t, maxKernelTimeout, timeout)
 	})

@@ -25,8 +25,8 @@ import (
 //     [handler.excludeExpiry] for the supervisor's, and write_exclusion.go for those of writes. read_repair.go covers the kernel's other drops.
 
 const (
-	// pinRetentionTime exceeds the longest wait of a read or a page fault.
-	pinRetentionTime = 10 * time.Minute
+	// unpinnedRecordLifetime exceeds the longest wait of a read or a page fault.
+	unpinnedRecordLifetime = 10 * time.Minute
 	// maxUnpinnedThreadCount bounds unpinnedTimes. A thread that is forgotten can have one more read refused.
 	maxUnpinnedThreadCount = 1 << 16
 	// addressSpaceTimeout bounds the wait of a drop for /proc to show a thread's mappings. That takes the lock of its address space,
@@ -40,8 +40,8 @@ var errDetachedBuffer = fmt.Errorf("the buffer of the read may be in mapped page
 // errDetachedRingBuffer is EAGAIN because io_uring then repeats the read by itself, except in a blocking worker.
 var errDetachedRingBuffer = fmt.Errorf("the process has mapped pages that were dropped since the thread's last read: %w", syscall.EAGAIN)
 
-// pinTable orders direct reads and drops of mapped pages. The cache's mutex guards it, except for hasNodes.
-type pinTable struct {
+// pinnedBufferTable orders direct reads and drops of mapped pages. The cache's mutex guards it, except for hasNodes.
+type pinnedBufferTable struct {
 	// reads holds each direct read from its request until its release.
 	reads map[*directRead]struct{}
 	// nodes holds the open files that have had a mapping lease, by the inode that /proc shows.
@@ -53,9 +53,9 @@ type pinTable struct {
 	dropTime time.Time
 }
 
-// pinState is the part of a [mappingState] that direct reads into its pages use.
-type pinState struct {
-	// inode is the key in [pinTable.nodes], or 0.
+// pinnedBufferState is the part of a [mappingState] that direct reads into its pages use.
+type pinnedBufferState struct {
+	// inode is the key in [pinnedBufferTable.nodes], or 0.
 	inode      client.Inode
 	writeBacks writeBackLog
 	// activeDropCount counts the drops in progress. dropsEnded is closed when it reaches 0.
@@ -122,7 +122,7 @@ func (read *directRead) waitForBuffers(deadline time.Time) bool {
 	}
 }
 
-func (pins *pinTable) addNode(inode client.Inode, node *node) {
+func (pins *pinnedBufferTable) addNode(inode client.Inode, node *node) {
 	if state := &node.mapping.pins; state.inode == 0 {
 		state.inode, pins.nodes[inode] = inode, append(pins.nodes[inode], node)
 		pins.hasNodes.Store(true)
@@ -130,7 +130,7 @@ func (pins *pinTable) addNode(inode client.Inode, node *node) {
 }
 
 // removeExpired forgets the files that can have no mapping any more.
-func (pins *pinTable) removeExpired(now time.Time) {
+func (pins *pinnedBufferTable) removeExpired(now time.Time) {
 	for inode, nodes := range pins.nodes {
 		pins.nodes[inode] = slices.DeleteFunc(nodes, func(node *node) bool {
 			if mapping := &node.mapping; mapping.fileCount == 0 && mapping.lease == nil {
@@ -140,20 +140,20 @@ func (pins *pinTable) removeExpired(now time.Time) {
 		})
 	}
 	maps.DeleteFunc(pins.nodes, func(_ client.Inode, nodes []*node) bool { return len(nodes) == 0 })
-	maps.DeleteFunc(pins.unpinnedTimes, func(_ uint32, unpinnedTime time.Time) bool { return now.Sub(unpinnedTime) > pinRetentionTime })
+	maps.DeleteFunc(pins.unpinnedTimes, func(_ uint32, unpinnedTime time.Time) bool { return now.Sub(unpinnedTime) > unpinnedRecordLifetime })
 	pins.hasNodes.Store(len(pins.nodes) > 0)
 }
 
 // getUnpinnedTime returns a time after which the thread's current read has pinned its buffer.
-func (pins *pinTable) getUnpinnedTime(threadID uint32) time.Time {
+func (pins *pinnedBufferTable) getUnpinnedTime(threadID uint32) time.Time {
 	if unpinnedTime, isKnown := pins.unpinnedTimes[threadID]; isKnown {
 		return unpinnedTime
 	}
-	return time.Now().Add(-pinRetentionTime)
+	return time.Now().Add(-unpinnedRecordLifetime)
 }
 
 // setUnpinnedTime takes a time at which the thread waited for a reply other than a fill's. It pins nothing until that reply.
-func (pins *pinTable) setUnpinnedTime(threadID uint32, unpinnedTime time.Time) {
+func (pins *pinnedBufferTable) setUnpinnedTime(threadID uint32, unpinnedTime time.Time) {
 	if len(pins.unpinnedTimes) == maxUnpinnedThreadCount {
 		clear(pins.unpinnedTimes)
 	}

@@ -22,7 +22,7 @@ func (cache *sizeCache) confirmRaiseLocked(inode client.Inode, node *node) {
 		for confirmation, isNeeded := node.content.BeginConfirmation(); isNeeded; confirmation, isNeeded = node.content.BeginConfirmation() {
 			cache.mu.Unlock()
 			if cache.kernel.WaitForInodeLock(supervisor.Target{NodeID: cache.getNodeID(inode)}) != nil {
-				time.Sleep(replySlack)
+				time.Sleep(replyProcessingTimeout)
 			}
 			cache.mu.Lock()
 			node.content.EndConfirmation(confirmation)

@@ -85,7 +85,7 @@ func (cache *mappingCache) repairWriteBack(node *node, offset uint64, data []byt
 }
 
 // disruptReads outdates the checks of the reads whose buffers are known to overlap pages of node. It returns those that are admitted, with these parts.
-func (pins *pinTable) disruptReads(node *node, pages content.Range) map[*directRead][]threadinfo.AddressRange {
+func (pins *pinnedBufferTable) disruptReads(node *node, pages content.Range) map[*directRead][]threadinfo.AddressRange {
 	admitted := make(map[*directRead][]threadinfo.AddressRange)
 	for read := range pins.reads {
 		if !slices.Contains(read.pinnedNodes, node) || !read.pinned.IsExact {

@@ -61,7 +61,7 @@ func (log *recallLog) willRecall(reply *reply, inode client.Inode, attributes *c
 
 // grantTimeout returns the timeout that reply may give to key, and notes the time of its first grant.
 func (log *recallLog) grantTimeout(reply *reply, key client.Name, validUntil, now time.Time) time.Duration {
-	if log.isStopped || dentry.IsAlias(key.Directory) || !validUntil.After(now.Add(replySlack)) || log.overlaps(reply, key) {
+	if log.isStopped || dentry.IsAlias(key.Directory) || !validUntil.After(now.Add(replyProcessingTimeout)) || log.overlaps(reply, key) {
 		return 0
 	}
 	if reply.firstGrantTime.IsZero() {
@@ -69,5 +69,5 @@ func (log *recallLog) grantTimeout(reply *reply, key client.Name, validUntil, no
 	} else if validUntil.Before(reply.leaseEnd) {
 		reply.leaseEnd = validUntil
 	}
-	return min(validUntil.Sub(now)-replySlack, maxKernelTimeout)
+	return min(validUntil.Sub(now)-replyProcessingTimeout, maxKernelTimeout)
 }

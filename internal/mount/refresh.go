@@ -26,7 +26,7 @@ func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attr
 		}
 	}
 	if handler.reply.opcode == fusedev.OpcodeGetAttr && handler.options.AllowsHiddenCallers && !isSupervisorThread(handler.reply.threadID) {
-		defer handler.cache.sizes.waitForConfirmedRaise(inode, replySlack)
+		defer handler.cache.sizes.waitForConfirmedRaise(inode, replyProcessingTimeout)
 	}
 	return handler.refreshPagesFor(&handler.reply, inode, attributes, fetchTime)
 }

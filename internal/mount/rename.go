@@ -42,7 +42,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	time.Sleep(time.Until(expiry))
 	if handler.isRestart {
 		// The timeouts that the previous daemon granted are unknown.
-		time.Sleep(time.Until(handler.startTime.Add(maxKernelTimeout + replySlack)))
+		time.Sleep(time.Until(handler.startTime.Add(maxKernelTimeout + replyProcessingTimeout)))
 	}
 	rename := func(ctx context.Context) error {
 		return handler.inodes.Rename(ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags)

@@ -84,7 +84,7 @@ func (retries *renameRetries) countMutation(names []client.Name, delta int, now 
 // removeExpired waits until the kernel's rename lock is idle. A retry queues
 // behind every other rename between directories, and each of those can block for a whole failover.
 func (retries *renameRetries) removeExpired(now time.Time) {
-	isBusy := retries.activeCount > 0 || now.Sub(retries.endTime) < replySlack
+	isBusy := retries.activeCount > 0 || now.Sub(retries.endTime) < replyProcessingTimeout
 	if isBusy && len(retries.sources)+len(retries.spentThreads)+len(retries.calls) <= maxOverdueRetryCount {
 		return
 	}

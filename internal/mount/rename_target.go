@@ -94,6 +94,6 @@ func (handler *handler) redirectAlias(header *fuse.InHeader) error {
 	if !isRefused {
 		return nil
 	}
-	handler.cache.names.noteSpentRetry(header.Pid)
+	handler.cache.names.recordKernelRetry(header.Pid)
 	return syscall.ESTALE
 }

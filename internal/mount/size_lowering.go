@@ -19,7 +19,7 @@ import (
 func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease, requested content.Range, read func() (int, error)) (int, error) {
 	cache := handler.cache
 	isLowering, remainingTime := false, maxLoweringTime
-	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); ; {
+	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replyProcessingTimeout}); ; {
 		size, err := read()
 		end := requested.Start + uint64(size)
 		if err == nil {
@@ -32,7 +32,7 @@ func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease,
 			// The file may only have grown since the read.
 			file.node.beginLowering(requested.RoundToPages(), end)
 			defer file.node.content.EndLowering()
-			defer file.node.content.AddPaddedReader(handler.reply.threadID, retentionTime)
+			defer file.node.content.AddPaddedReader(handler.reply.threadID, notificationGracePeriod)
 			if writeLease != nil {
 				pin := writeLease.pin.HoldLease()
 				defer func() { go file.node.releaseAfterReloads(pin) }()
@@ -146,7 +146,7 @@ func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, p
 			activeTime = time.Now()
 		case !caller.IsHidden && pages.Overlaps(written):
 			return !cache.mayRaiseDuringRead(caller, target.ThreadID)
-		case time.Since(activeTime) > replySlack:
+		case time.Since(activeTime) > replyProcessingTimeout:
 			return true
 		}
 	}
@@ -196,7 +196,7 @@ func (cache *sizeCache) checkSize(target supervisor.Target, node *node, end uint
 // reloadSize returns when the kernel's size is within end. The reload itself then waits for the fill.
 func (cache *sizeCache) reloadSize(target supervisor.Target, node *node, end uint64) error {
 	result := cache.startReload(target, node, end)
-	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); ; {
+	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replyProcessingTimeout}); ; {
 		select {
 		case err := <-result:
 			return cmp.Or(err, cache.kernel.CheckSize(target, end))

@@ -53,9 +53,9 @@ func TestLoweringYieldsToAnAllocation(t *testing.T) {
 func TestRaiseWaitsForAPaddedReaderThatGetsNoProcessor(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		scheduleTime, padded := fixture.starveThreads(), fixture.useNode(testInode)
-		padded.content.AddPaddedReader(1, retentionTime)
+		padded.content.AddPaddedReader(1, notificationGracePeriod)
 		fixture.sizes.beginRaise(testInode, padded, 100, false)
-		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replySlack))
+		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replyProcessingTimeout))
 		require.Empty(t, padded.content.GetPaddedReaders())
 	})
 }

@@ -15,11 +15,11 @@ const maxKernelTimeout = time.Second
 
 // These assume that a thread makes progress inside the kernel, where no request shows it. A longer stall can give a wrong answer.
 const (
-	// replySlack bounds the time from granting a timeout until the kernel starts it.
+	// replyProcessingTimeout bounds the time from granting a timeout until the kernel starts it.
 	// The second half is for the caller, which starts the timeout when it wakes up.
-	replySlack = 2 * fusedev.MaxWriteDelay
-	// retentionTime is how long an expired grant is still notified, in case the kernel exceeded replySlack.
-	retentionTime = time.Second
+	replyProcessingTimeout = 2 * fusedev.MaxWriteDelay
+	// notificationGracePeriod is how long an expired grant is still notified, in case the kernel exceeded replyProcessingTimeout.
+	notificationGracePeriod = time.Second
 	// replyTickCount is an advance of a thread's CPU ticks that is far above the cost of processing a reply.
 	replyTickCount = 3
 	// invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.

@@ -79,7 +79,7 @@ func (cache *sizeCache) waitForTruncation(ctx context.Context, inode client.Inod
 }
 
 // waitForTruncatingThread returns when the caller has processed the reply. It reports whether it slept.
-// A caller that still sleeps in a truncation after replySlack has been woken, and has set the size.
+// A caller that still sleeps in a truncation after replyProcessingTimeout has been woken, and has set the size.
 func (cache *sizeCache) waitForTruncatingThread(ctx context.Context, latest *truncation) (hasSlept bool, err error) {
 	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}); ctx.Err() == nil; {
 		if state := cache.readScheduling(latest.threadID); state.IsRunnable {
@@ -92,7 +92,7 @@ func (cache *sizeCache) waitForTruncatingThread(ctx context.Context, latest *tru
 				// The caller may not have run yet, and only attributes from after its truncation can raise the size.
 				return true, nil
 			}
-			if (call.Number != unix.SYS_TRUNCATE && call.Number != unix.SYS_FTRUNCATE) || time.Since(latest.answerTime) >= replySlack {
+			if (call.Number != unix.SYS_TRUNCATE && call.Number != unix.SYS_FTRUNCATE) || time.Since(latest.answerTime) >= replyProcessingTimeout {
 				return hasSlept, nil
 			}
 		}

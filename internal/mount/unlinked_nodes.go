@@ -33,17 +33,17 @@ func (fileSystem *fileSystem) InspectCandidates(ctx context.Context, candidates 
 		if !isKnown || fileSystem.tree.HasPosition(inode) || uint64(inode) == cache.root.Load() {
 			continue
 		}
-		key, isPruned := retentionKey{node: inode}, fileSystem.pruneNode(uint64(inode)) == nil
+		key, isPruned := referenceKey{node: inode}, fileSystem.pruneNode(uint64(inode)) == nil
 		// Recent kernels refuse the check for anything but a regular file.
 		if err := cache.kernel.CheckNode(uint64(inode)); errors.Is(err, syscall.EINVAL) && !isComplete {
 			continue
 		}
 		if isPruned || isComplete {
-			if err := fileSystem.retentions.addReferences(fileSystem.inodes, key, inode, 0); err != nil {
+			if err := fileSystem.references.addReferences(fileSystem.inodes, key, inode, 0); err != nil {
 				fileSystem.logger.Warn("an unlinked inode may be collected while it is in use", "inode", inode, "error", err)
 			}
 		}
-		fileSystem.retentions.removeReferences(key, 0, cache.isInKernel)
+		fileSystem.references.removeReferences(key, 0, cache.isInKernel)
 		if !isPruned && cache.isInKernel(inode) {
 			remaining[inode] = names
 		} else if cache.isHeldWithoutOpen(inode) {
@@ -63,7 +63,7 @@ func (fileSystem *fileSystem) InspectCandidates(ctx context.Context, candidates 
 			if cache.isHeldWithoutOpen(inode) && cache.kernel.ReloadAttributes(supervisor.Target{NodeID: uint64(inode)}) == nil && fileSystem.pruneNode(uint64(inode)) != nil {
 				fileSystem.evictNames(inode, nil)
 			}
-			fileSystem.retentions.removeReferences(retentionKey{node: inode}, 0, cache.isInKernel)
+			fileSystem.references.removeReferences(referenceKey{node: inode}, 0, cache.isInKernel)
 		}
 	}()
 	wait.UntilClosed(evicted, evictionTimeout)

@@ -75,7 +75,7 @@ func (fileSystem *fileSystem) watchFile(ctx context.Context, inode client.Inode,
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	// A replica grants no lease while a change of the file is about to apply.
-	for backoff := (wait.Backoff{Min: time.Millisecond, Max: replySlack}); ctx.Err() == nil; _ = wait.Sleep(ctx, backoff.Next()) {
+	for backoff := (wait.Backoff{Min: time.Millisecond, Max: replyProcessingTimeout}); ctx.Err() == nil; _ = wait.Sleep(ctx, backoff.Next()) {
 		if isFinished, err := fileSystem.attemptWatch(ctx, inode); isFinished || err != nil {
 			return
 		}

@@ -206,7 +206,7 @@ func (cache *pageCache) dropAfterWrite(file *openFile, outdated content.Range, r
 
 // tryDropLastPage waits for the drop of the last page of a write through the page cache, or reports false if that write holds its lock.
 // If another thread does, the writer's next store could precede the drop, and write-back would skip it as superseded.
-// The write counts as the holder if the page stays locked for replySlack without another request. If that was wrong, the page's write-back fails.
+// The write counts as the holder if the page stays locked for replyProcessingTimeout without another request. If that was wrong, the page's write-back fails.
 func (cache *pageCache) tryDropLastPage(file *openFile) bool {
 	page, mayBeCached := file.node.content.GetLastWrittenPage()
 	if !mayBeCached {
@@ -217,7 +217,7 @@ func (cache *pageCache) tryDropLastPage(file *openFile) bool {
 		defer close(dropped)
 		cache.dropRange(file.inode, file.node, page)
 	}()
-	if !wait.UntilClosed(dropped, replySlack) && file.node.content.AbandonLastPageDrop(page) {
+	if !wait.UntilClosed(dropped, replyProcessingTimeout) && file.node.content.AbandonLastPageDrop(page) {
 		return false
 	}
 	<-dropped

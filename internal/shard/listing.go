@@ -21,8 +21,8 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 	replica, directory := attempt.replica, volume.InodeID(request.Directory)
 	isBusy := replica.leasePolicy.IsBusy(directory, attempt.now)
 	if request.StartIndex == 0 || request.StartIndex > replica.appliedIndex {
-		attempt.require(volume.ListingKey(directory), !isBusy)
-		attempt.require(volume.InodeKey(directory), true)
+		attempt.requireCurrentKey(volume.ListingKey(directory), !isBusy)
+		attempt.requireCurrentKey(volume.InodeKey(directory), true)
 	}
 	isQueue := replica.leasePolicy.IsQueue(directory)
 	// A queue with a backlog has old entries too, and each is about to be claimed.

@@ -50,12 +50,12 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 	entry, errno := namespace.Lookup(replica.store, key.Inode, key.Name)
 	if errno != 0 {
 		// The directory may be one that an intent is about to create.
-		attempt.require(volume.InodeKey(key.Inode), false)
+		attempt.requireCurrentKey(volume.InodeKey(key.Inode), false)
 		attempt.addDependencies(volume.InodeKey(key.Inode))
 	}
 	inode := volume.InodeID(entry.GetInode())
 	isLeaseUseful := !attempt.isTransientName(key, entry)
-	attempt.require(key, isLeaseUseful)
+	attempt.requireCurrentKey(key, isLeaseUseful)
 	replica.followPublication(key.Inode, entry, attempt.now)
 	if inode == 0 && isLeaseUseful && attempt.acquire != nil && !replica.leasePolicy.IsCoolingDown(key, attempt.now) {
 		// The name may have been created elsewhere a moment ago.
@@ -101,7 +101,7 @@ func (attempt *readAttempt) getInode(inode volume.InodeID, offset uint64, extent
 // because the caller may withhold an acknowledgement: not for a release, and not for an upload, whose confirmation follows one.
 func (attempt *readAttempt) watchInode(inode volume.InodeID) syscall.Errno {
 	key := volume.InodeKey(inode)
-	attempt.require(key, false)
+	attempt.requireCurrentKey(key, false)
 	attempt.read.blockedKey, attempt.isParked = volume.Key{}, attempt.read.awaitedBarrier.index != 0
 	attributes, isFound := namespace.GetAttributes(attempt.replica.store, inode)
 	if !isFound {
@@ -118,7 +118,7 @@ func (attempt *readAttempt) watchInode(inode volume.InodeID) syscall.Errno {
 
 func (attempt *readAttempt) requireInode(inode volume.InodeID) (*metapb.Attributes, syscall.Errno) {
 	attributes, isFound := namespace.GetAttributes(attempt.replica.store, inode)
-	attempt.require(volume.InodeKey(inode), !attempt.isTransientFile(attributes))
+	attempt.requireCurrentKey(volume.InodeKey(inode), !attempt.isTransientFile(attributes))
 	if !isFound {
 		attempt.addDependencies(volume.InodeKey(inode))
 		return nil, syscall.ESTALE
@@ -131,7 +131,7 @@ func (attempt *readAttempt) requireDirectoryTimes(directory volume.InodeID) {
 	replica, key := attempt.replica, volume.ListingKey(directory)
 	switch isBusy := replica.leasePolicy.IsBusy(directory, attempt.now); {
 	case attempt.GetGetInode().GetNeedsTimes():
-		attempt.require(key, !isBusy)
+		attempt.requireCurrentKey(key, !isBusy)
 		attempt.addDependencies(key)
 	case isBusy || replica.leasePolicy.IsCoolingDown(key, attempt.now):
 	case attempt.acquire == nil && replica.leasePolicy.IsRecalledRepeatedly(key) && !attempt.isHeld(key):
@@ -141,7 +141,7 @@ func (attempt *readAttempt) requireDirectoryTimes(directory volume.InodeID) {
 			replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{}, attempt.now)
 		}
 	default:
-		attempt.require(key, true)
+		attempt.requireCurrentKey(key, true)
 		attempt.addDependencies(key)
 	}
 }

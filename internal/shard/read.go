@@ -111,9 +111,9 @@ func (replica *Replica) isUndecided(current *read, key volume.Key) bool {
 	return isBlocked && !isLater && !replica.hasIrrevocableUploads(key)
 }
 
-// require makes the answer depend on the current value of key. If isLeaseUseful,
+// requireCurrentKey makes the answer depend on the current value of key. If isLeaseUseful,
 // a round trip through the log also leases the key.
-func (attempt *readAttempt) require(key volume.Key, isLeaseUseful bool) {
+func (attempt *readAttempt) requireCurrentKey(key volume.Key, isLeaseUseful bool) {
 	replica, current := attempt.replica, attempt.read
 	if attempt.isAwaitingPrefetch {
 		return
@@ -124,7 +124,7 @@ func (attempt *readAttempt) require(key volume.Key, isLeaseUseful bool) {
 				attempt.isAwaitingPrefetch, attempt.isParked = true, true
 				return
 			}
-			attempt.order()
+			attempt.orderThroughLog()
 			if isLeaseUseful {
 				attempt.acquireLease(key)
 			}
@@ -148,8 +148,8 @@ func (attempt *readAttempt) require(key volume.Key, isLeaseUseful bool) {
 	}
 }
 
-// order sends the read through the log.
-func (attempt *readAttempt) order() {
+// orderThroughLog sends the read through the log.
+func (attempt *readAttempt) orderThroughLog() {
 	if attempt.acquire == nil {
 		attempt.acquire, attempt.acquiredKeys = &metapb.Acquire{}, map[volume.Key]struct{}{}
 	}
@@ -179,7 +179,7 @@ func (attempt *readAttempt) acquireSubtree(key volume.Key) bool {
 }
 
 func (attempt *readAttempt) addAcquiredKey(key volume.Key) {
-	attempt.order()
+	attempt.orderThroughLog()
 	if _, isAdded := attempt.acquiredKeys[key]; !isAdded && len(attempt.acquiredKeys) < maxAcquireKeyCount {
 		attempt.acquiredKeys[key] = struct{}{}
 		attempt.acquire.Keys = append(attempt.acquire.Keys, metapb.EncodeKey(key))

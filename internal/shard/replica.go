@@ -92,7 +92,7 @@ type Replica struct {
 	claims              claimTable
 	locks               lockLeaseState
 	leasePolicy         *lease.Policy
-	retention           retentionState
+	retention           leaseRetentionState
 	attachments         map[volume.SessionID][]*Attachment
 	irrevocableWrites   irrevocableWrites
 	revalidations       []*revalidation

@@ -12,8 +12,8 @@ import (
 // retentionDelay is the time for which a replica holds its region lease, without lagging, before it retains a subtree.
 const retentionDelay = 5 * time.Second
 
-// retentionState connects the retention policy to the replica's reads and log.
-type retentionState struct {
+// leaseRetentionState connects the retention policy to the replica's reads and log.
+type leaseRetentionState struct {
 	policy *retention.Policy
 	lag    retention.LagMeter
 	// lagTime is when the lag last was excessive.
@@ -25,8 +25,8 @@ type retentionState struct {
 	isReturnProposed bool
 }
 
-func newRetentionState(region volume.Region, mode volume.RetentionMode) retentionState {
-	return retentionState{policy: retention.NewPolicy(region, mode), isAcquiring: map[volume.Key]bool{}, returning: map[volume.Key]bool{}}
+func newRetentionState(region volume.Region, mode volume.RetentionMode) leaseRetentionState {
+	return leaseRetentionState{policy: retention.NewPolicy(region, mode), isAcquiring: map[volume.Key]bool{}, returning: map[volume.Key]bool{}}
 }
 
 // isHealthy reports whether this region can be expected to confirm writes promptly.

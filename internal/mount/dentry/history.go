@@ -43,13 +43,13 @@ func (node *nodeNames) findName(name client.Name) int {
 	return slices.IndexFunc(node.names, func(served servedName) bool { return served.name == name })
 }
 
-// History records the names under which a rename may hold each node as its source. Time alone removes none.
+// NameHistory records the names under which a rename may hold each node as its source. Time alone removes none.
 // A name is removed by FORGET or by a local mutation. A mutation in its own or the target's
 // directory after its timeout rules it out, because a rename holds both locks throughout.
 //
 // The latest name of a node is settled if it has no such conflict. That is kept as long as the
 // node, so that the loss of a record or a restart of the daemon gives an unchanged name no conflict.
-type History struct {
+type NameHistory struct {
 	isInKernel func(client.Inode) bool
 	// gracePeriod bounds the time by which an entry timeout in the kernel can outlast the daemon's record of it.
 	gracePeriod time.Duration
@@ -62,9 +62,9 @@ type History struct {
 	hasEvictedNames bool
 }
 
-// NewHistory adopts the node slots of previous daemons.
-func NewHistory(shared *supervisor.HandleTable, gracePeriod time.Duration, isInKernel func(client.Inode) bool) *History {
-	history := &History{slots: adoptNodeSlots(shared), isInKernel: isInKernel, gracePeriod: gracePeriod}
+// NewNameHistory adopts the node slots of previous daemons.
+func NewNameHistory(shared *supervisor.HandleTable, gracePeriod time.Duration, isInKernel func(client.Inode) bool) *NameHistory {
+	history := &NameHistory{slots: adoptNodeSlots(shared), isInKernel: isInKernel, gracePeriod: gracePeriod}
 	history.byName = make(map[client.Name]client.Inode)
 	history.byInode, _ = simplelru.NewLRU(maxHistoryNodeCount, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
 		for _, served := range node.names {
@@ -83,13 +83,13 @@ func GetLinkStamp(entry *client.Entry) int64 {
 	return entry.ChangeTime.UnixNano()
 }
 
-func (history *History) unlistNameLocked(name client.Name, inode client.Inode) {
+func (history *NameHistory) unlistNameLocked(name client.Name, inode client.Inode) {
 	if history.byName[name] == inode {
 		delete(history.byName, name)
 	}
 }
 
-func (history *History) getNodeLocked(inode client.Inode) *nodeNames {
+func (history *NameHistory) getNodeLocked(inode client.Inode) *nodeNames {
 	node, isKnown := history.byInode.Get(inode)
 	if isKnown {
 		return node
@@ -107,7 +107,7 @@ func (history *History) getNodeLocked(inode client.Inode) *nodeNames {
 }
 
 // listNameLocked moves or adds name to the end of node.names.
-func (history *History) listNameLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
+func (history *NameHistory) listNameLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
 	served := servedName{name: name}
 	if index := node.findName(name); index >= 0 {
 		served = node.names[index]
@@ -123,7 +123,7 @@ func (history *History) listNameLocked(name client.Name, inode client.Inode, nod
 }
 
 // AddName records that the reply to a lookup or a listing resolves name to entry, with an entry timeout.
-func (history *History) AddName(name client.Name, entry *client.Entry, timeout time.Duration) {
+func (history *NameHistory) AddName(name client.Name, entry *client.Entry, timeout time.Duration) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	node, settledHash := history.getNodeLocked(entry.Inode), hashName(name)
@@ -143,20 +143,20 @@ func (history *History) AddName(name client.Name, entry *client.Entry, timeout t
 }
 
 // AddCreatedName records that the reply to a mutation resolves name to inode. It has no timeout, so no rename takes its source from it.
-func (history *History) AddCreatedName(name client.Name, inode client.Inode) {
+func (history *NameHistory) AddCreatedName(name client.Name, inode client.Inode) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	history.addReferenceLocked(name, inode, history.getNodeLocked(inode))
 }
 
-func (history *History) addReferenceLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
+func (history *NameHistory) addReferenceLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
 	node.slot.LookupCount.Add(1)
 	history.byName[name] = inode
 	return history.listNameLocked(name, inode, node)
 }
 
 // AddMovedName records that a rename by this mount has moved an entry of inode to name, without a timeout.
-func (history *History) AddMovedName(name client.Name, inode client.Inode) {
+func (history *NameHistory) AddMovedName(name client.Name, inode client.Inode) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	if node, isKnown := history.byInode.Peek(inode); isKnown {
@@ -166,7 +166,7 @@ func (history *History) AddMovedName(name client.Name, inode client.Inode) {
 }
 
 // ListNames returns names under which the kernel may have entries of inode. isKnown is false if it has forgotten the node.
-func (history *History) ListNames(inode client.Inode) (names []client.Name, isComplete, isKnown bool) {
+func (history *NameHistory) ListNames(inode client.Inode) (names []client.Name, isComplete, isKnown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	node, hasRecord := history.byInode.Peek(inode)
@@ -180,14 +180,14 @@ func (history *History) ListNames(inode client.Inode) (names []client.Name, isCo
 }
 
 // HasEvictedNames reports whether the kernel may have an entry from this daemon for a name that GetInode does not resolve.
-func (history *History) HasEvictedNames() bool {
+func (history *NameHistory) HasEvictedNames() bool {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	return history.hasEvictedNames
 }
 
 // NoteMutation is called by a request that holds the lock of directory.
-func (history *History) NoteMutation(directory client.Inode) {
+func (history *NameHistory) NoteMutation(directory client.Inode) {
 	if IsAlias(directory) {
 		return
 	}
@@ -198,7 +198,7 @@ func (history *History) NoteMutation(directory client.Inode) {
 
 // SettleName records that name resolved to inode, and then no rename to name was in progress, at some time after startTime.
 // A later rename cannot take an outdated source from the kernel's cache, because the change has ended its timeout.
-func (history *History) SettleName(name client.Name, inode client.Inode, startTime time.Time) {
+func (history *NameHistory) SettleName(name client.Name, inode client.Inode, startTime time.Time) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	isLater := func(served servedName) bool { return served.name != name && !served.replyTime.Before(startTime) }
@@ -208,14 +208,14 @@ func (history *History) SettleName(name client.Name, inode client.Inode, startTi
 }
 
 // GetInode returns the inode that name was last resolved to, or 0.
-func (history *History) GetInode(name client.Name) client.Inode {
+func (history *NameHistory) GetInode(name client.Name) client.Inode {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	return history.byName[name]
 }
 
 // GetLatestName returns the last name that was resolved to inode, if it still is.
-func (history *History) GetLatestName(inode client.Inode) (name client.Name, isKnown bool) {
+func (history *NameHistory) GetLatestName(inode client.Inode) (name client.Name, isKnown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	if node, hasRecord := history.byInode.Peek(inode); hasRecord && len(node.names) > 0 {
@@ -225,14 +225,14 @@ func (history *History) GetLatestName(inode client.Inode) (name client.Name, isK
 }
 
 // DetachName records that name now resolves to an alias. A rename in progress may still hold its old node.
-func (history *History) DetachName(name client.Name) {
+func (history *NameHistory) DetachName(name client.Name) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	delete(history.byName, name)
 }
 
 // RemoveName is called when this mount has changed name. It held the directory lock, so no rename from name is in progress.
-func (history *History) RemoveName(name client.Name) {
+func (history *NameHistory) RemoveName(name client.Name) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	inode := history.byName[name]
@@ -246,13 +246,13 @@ func (history *History) RemoveName(name client.Name) {
 
 // GetSources returns the names under which a rename to target, which a lookup
 // has resolved to entry, may hold that inode. hasUnknown is set if there may be more.
-func (history *History) GetSources(target client.Name, entry *client.Entry) (sources []client.Name, hasUnknown bool) {
+func (history *NameHistory) GetSources(target client.Name, entry *client.Entry) (sources []client.Name, hasUnknown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	return history.getSourcesLocked(target, entry, history.getNodeLocked(entry.Inode))
 }
 
-func (history *History) getSourcesLocked(target client.Name, entry *client.Entry, node *nodeNames) (sources []client.Name, hasUnknown bool) {
+func (history *NameHistory) getSourcesLocked(target client.Name, entry *client.Entry, node *nodeNames) (sources []client.Name, hasUnknown bool) {
 	if node.slot.SettledNameHash.Load() == hashName(target) {
 		return nil, false
 	}
@@ -273,7 +273,7 @@ func (history *History) getSourcesLocked(target client.Name, entry *client.Entry
 	return sources, node.hasUnknownSource
 }
 
-func (history *History) ForgetNode(inode client.Inode, lookupCount uint64) {
+func (history *NameHistory) ForgetNode(inode client.Inode, lookupCount uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	slot := history.slots.byInode[inode]

@@ -33,7 +33,7 @@ func newTestEntry() *client.Entry {
 func TestNameHistory(t *testing.T) {
 	isInKernel := func(client.Inode) bool { return true }
 	entry := newTestEntry()
-	history := NewHistory(newHistoryTable(t), testGracePeriod, isInKernel)
+	history := NewNameHistory(newHistoryTable(t), testGracePeriod, isInKernel)
 	target := client.Name{Directory: testName.Directory, Name: "target"}
 	assertSources := func(expected []client.Name, expectsUnknown bool) {
 		t.Helper()
@@ -59,7 +59,7 @@ func TestNameHistory(t *testing.T) {
 
 	// A mutation rules out only a source that the kernel must look up again.
 	for timeout, expected := range map[time.Duration][]client.Name{0: nil, time.Minute: {testName}} {
-		history = NewHistory(newHistoryTable(t), testGracePeriod, isInKernel)
+		history = NewNameHistory(newHistoryTable(t), testGracePeriod, isInKernel)
 		history.AddName(testName, entry, timeout)
 		time.Sleep(time.Millisecond)
 		history.NoteMutation(target.Directory)
@@ -68,7 +68,7 @@ func TestNameHistory(t *testing.T) {
 		assertSources([]client.Name{testName}, false)
 	}
 
-	history = NewHistory(history.slots.shared, testGracePeriod, isInKernel)
+	history = NewNameHistory(history.slots.shared, testGracePeriod, isInKernel)
 	assertSources(nil, true)
 	history.SettleName(target, testInode, time.Now())
 	assertSources(nil, false)
@@ -76,7 +76,7 @@ func TestNameHistory(t *testing.T) {
 	// The only name of a node is no conflict for later daemons, and every other name is one.
 	history.AddName(target, entry, 0)
 	for range 2 {
-		history = NewHistory(history.slots.shared, testGracePeriod, isInKernel)
+		history = NewNameHistory(history.slots.shared, testGracePeriod, isInKernel)
 		assertSources(nil, false)
 		_, hasUnknown = history.GetSources(testName, entry)
 		assert.True(t, hasUnknown)
@@ -84,13 +84,13 @@ func TestNameHistory(t *testing.T) {
 	}
 }
 
-func hasConflict(history *History, target client.Name, entry *client.Entry) bool {
+func hasConflict(history *NameHistory, target client.Name, entry *client.Entry) bool {
 	sources, hasUnknown := history.GetSources(target, entry)
 	return len(sources) > 0 || hasUnknown
 }
 
 func TestSettledNameLastsAsLongAsItsNode(t *testing.T) {
-	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
+	history, entry := NewNameHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
 	other := client.Name{Directory: testName.Directory, Name: "other"}
 	history.AddName(testName, entry, 0)
 	require.False(t, history.HasEvictedNames())
@@ -102,19 +102,19 @@ func TestSettledNameLastsAsLongAsItsNode(t *testing.T) {
 	for range 2 {
 		assert.False(t, hasConflict(history, testName, entry))
 		assert.True(t, hasConflict(history, other, entry))
-		history = NewHistory(history.slots.shared, testGracePeriod, nil)
+		history = NewNameHistory(history.slots.shared, testGracePeriod, nil)
 	}
 
 	history.AddName(other, entry, 0)
-	history = NewHistory(history.slots.shared, testGracePeriod, nil)
+	history = NewNameHistory(history.slots.shared, testGracePeriod, nil)
 	assert.True(t, hasConflict(history, testName, entry))
 
 	history.ForgetNode(testInode, 2)
-	assert.NotContains(t, NewHistory(history.slots.shared, testGracePeriod, nil).slots.byInode, testInode)
+	assert.NotContains(t, NewNameHistory(history.slots.shared, testGracePeriod, nil).slots.byInode, testInode)
 }
 
 func TestLookupSettlesNothingAfterALaterSource(t *testing.T) {
-	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
+	history, entry := NewNameHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
 	target, startTime := client.Name{Directory: testName.Directory, Name: "target"}, time.Now()
 	history.AddName(testName, entry, 0)
 	history.SettleName(target, testInode, startTime)
@@ -122,7 +122,7 @@ func TestLookupSettlesNothingAfterALaterSource(t *testing.T) {
 }
 
 func TestMutationInTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
-	history, entry := NewHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
+	history, entry := NewNameHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
 	target := client.Name{Directory: testName.Directory + 100, Name: "target"}
 	history.NoteMutation(testName.Directory)
 	history.AddName(testName, entry, 0)
@@ -133,7 +133,7 @@ func TestMutationInTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
 }
 
 func TestLinksConflictOnlyAfterAChange(t *testing.T) {
-	history, link := NewHistory(newHistoryTable(t), testGracePeriod, nil), client.Name{Directory: testName.Directory, Name: "link"}
+	history, link := NewNameHistory(newHistoryTable(t), testGracePeriod, nil), client.Name{Directory: testName.Directory, Name: "link"}
 	entry := &client.Entry{Attributes: client.Attributes{Inode: testInode, LinkCount: 2, ChangeTime: time.Unix(1, 0)}}
 	history.AddName(testName, entry, 0)
 	assert.False(t, hasConflict(history, link, entry))

@@ -8,7 +8,7 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// nodeSlotTable is the part of a [History] that lasts as long as the kernel's nodes, also across daemons. It has no lock.
+// nodeSlotTable is the part of a [NameHistory] that lasts as long as the kernel's nodes, also across daemons. It has no lock.
 type nodeSlotTable struct {
 	shared    *supervisor.HandleTable
 	byInode   map[client.Inode]*supervisor.NodeSlot

@@ -17,9 +17,9 @@ type nodeLayout struct {
 	// aliasCount is the number of alias slots that have ever been used.
 	aliasCount atomic.Uint32
 	aliases    [MaxAliasCount]AliasSlot
-	// retentionCount is the number of retention slots that have ever been used.
-	retentionCount atomic.Uint32
-	retentions     [MaxHandleCount]RetentionSlot
+	// referenceSlotCount is the number of reference slots that have ever been used.
+	referenceSlotCount atomic.Uint32
+	references         [MaxHandleCount]ReferenceSlot
 	// nodeCount is the number of node slots that have ever been used.
 	nodeCount atomic.Uint32
 	slots     [MaxNodeSlotCount]NodeSlot
@@ -65,22 +65,22 @@ func (table *HandleTable) AddNodeSlot() (int, bool) {
 	return addIndex(&table.layout.nodes.nodeCount, MaxNodeSlotCount)
 }
 
-// RetentionSlot names an inode that a program may be using without an open file.
-type RetentionSlot struct {
+// ReferenceSlot names an inode that a program may be using without an open file.
+type ReferenceSlot struct {
 	// Inode is 0 in a free slot.
 	Inode atomic.Uint64
 	// DirectoryHandle is 0 for a node that is retained until FORGET.
 	DirectoryHandle atomic.Uint64
 }
 
-// GetRetentionSlots returns the retention slots that have ever been used.
-func (table *HandleTable) GetRetentionSlots() []RetentionSlot {
-	return table.layout.nodes.retentions[:table.layout.nodes.retentionCount.Load()]
+// GetReferenceSlots returns the reference slots that have ever been used.
+func (table *HandleTable) GetReferenceSlots() []ReferenceSlot {
+	return table.layout.nodes.references[:table.layout.nodes.referenceSlotCount.Load()]
 }
 
-// AddRetentionSlot is AddSlot for retentions.
-func (table *HandleTable) AddRetentionSlot() (int, bool) {
-	return addIndex(&table.layout.nodes.retentionCount, MaxHandleCount)
+// AddReferenceSlot is AddSlot for references.
+func (table *HandleTable) AddReferenceSlot() (int, bool) {
+	return addIndex(&table.layout.nodes.referenceSlotCount, MaxHandleCount)
 }
 
 func getHintIndex(directory uint64) uint64 {

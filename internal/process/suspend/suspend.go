@@ -58,14 +58,14 @@ type record struct {
 	duration      time.Duration
 }
 
-// history is immutable.
-type history struct {
+// suspendHistory is immutable.
+type suspendHistory struct {
 	// wallClockOffset is its value at the last reading of the boot clock, and bootClockOffset is the part that records cover.
 	wallClockOffset, bootClockOffset time.Duration
 	records                          []record
 }
 
-func (current *history) sumSince(start time.Time) (sum time.Duration) {
+func (current *suspendHistory) sumSince(start time.Time) (sum time.Duration) {
 	for _, suspended := range slices.Backward(current.records) {
 		if !suspended.detectionTime.After(start) {
 			break
@@ -75,7 +75,7 @@ func (current *history) sumSince(start time.Time) (sum time.Duration) {
 	return sum
 }
 
-func (current history) withRecord(added record) *history {
+func (current suspendHistory) withRecord(added record) *suspendHistory {
 	current.records = append(slices.Clone(current.records), added)
 	if len(current.records) > maxRecordCount {
 		current.records[1].duration += current.records[0].duration
@@ -91,17 +91,17 @@ type tracker struct {
 	readBootClockOffset func() time.Duration
 
 	mu      sync.Mutex // Held by writers of history.
-	history atomic.Pointer[history]
+	history atomic.Pointer[suspendHistory]
 }
 
 func newTracker(getWallClockOffset func(time.Time) time.Duration, readBootClockOffset func() time.Duration) *tracker {
 	instance := &tracker{getWallClockOffset: getWallClockOffset, readBootClockOffset: readBootClockOffset}
-	instance.history.Store(&history{wallClockOffset: getWallClockOffset(time.Now()), bootClockOffset: readBootClockOffset()})
+	instance.history.Store(&suspendHistory{wallClockOffset: getWallClockOffset(time.Now()), bootClockOffset: readBootClockOffset()})
 	return instance
 }
 
 // update returns a history with every suspend before now.
-func (tracker *tracker) update(now time.Time) *history {
+func (tracker *tracker) update(now time.Time) *suspendHistory {
 	wallClockOffset := tracker.getWallClockOffset(now)
 	if current := tracker.history.Load(); (wallClockOffset - current.wallClockOffset).Abs() < resolution/2 {
 		return current

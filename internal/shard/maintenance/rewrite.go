@@ -53,8 +53,8 @@ func newRewriteLimits() rewriteLimits {
 	}
 }
 
-// payForRows waits as long as a scan of rowCount extents takes at scanRate.
-func (limits rewriteLimits) payForRows(ctx context.Context, rowCount int) (err error) {
+// waitForRowTokens waits as long as a scan of rowCount extents takes at scanRate.
+func (limits rewriteLimits) waitForRowTokens(ctx context.Context, rowCount int) (err error) {
 	for ; rowCount > 0 && err == nil; rowCount -= surveyRowCount {
 		err = limits.rows.WaitN(ctx, min(rowCount, surveyRowCount))
 	}
@@ -138,7 +138,7 @@ func (s *service) visitSparseChunks(
 ) error {
 	var scan namespace.SparseScan
 	err := s.Shards.View(shard, func(store kv.Reader) { scan = namespace.FindSparseChunks(store, inode, partition, maxScanExtentCount) })
-	if err = errors.Join(err, s.limits.payForRows(ctx, scan.RowCount)); err != nil {
+	if err = errors.Join(err, s.limits.waitForRowTokens(ctx, scan.RowCount)); err != nil {
 		return err
 	}
 	if scan.IsOverLimit {
@@ -231,7 +231,7 @@ func (s *service) surveyFiles(ctx context.Context, shard volume.ShardID, items [
 		files, next = namespace.ListPartialFiles(store, volume.InodeID(survey.Item.Inode), surveyRowCount, surveyFileCount)
 		survey.NextInode = uint64(next)
 	})
-	if err = errors.Join(err, s.limits.payForRows(ctx, surveyRowCount)); err != nil {
+	if err = errors.Join(err, s.limits.waitForRowTokens(ctx, surveyRowCount)); err != nil {
 		return err
 	}
 	for _, inode := range files {

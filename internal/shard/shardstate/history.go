@@ -8,15 +8,15 @@ import (
 	"github.com/kivane/kivo/internal/storage/kv"
 )
 
-// History identifies each applied entry, also after the log is truncated. A restore from old disks
+// PositionHistory identifies each applied entry, also after the log is truncated. A restore from old disks
 // makes indexes repeat, and with them the versions by which a client orders and revalidates its cache.
-type History struct {
+type PositionHistory struct {
 	// epochs holds the first position of each run of entries with one term and nonce, in order. A term has at most two.
 	epochs []*metapb.ShardPosition
 }
 
-func loadHistory(store kv.Reader) *History {
-	history := &History{}
+func loadHistory(store kv.Reader) *PositionHistory {
+	history := &PositionHistory{}
 	store.Scan([]byte{epochPrefix}, []byte{epochPrefix + 1}, func(key, value []byte) bool {
 		epoch := &metapb.ShardPosition{}
 		kv.Decode(key, value, epoch)
@@ -27,7 +27,7 @@ func loadHistory(store kv.Reader) *History {
 }
 
 // RecordEntry precedes the apply of each entry. incarnation is that of its proposer, or 0 for an entry without data.
-func (history *History) RecordEntry(store kv.Writer, index, term, incarnation uint64) {
+func (history *PositionHistory) RecordEntry(store kv.Writer, index, term, incarnation uint64) {
 	if last := history.findEpoch(index); last == nil || last.Term != term || last.Nonce == 0 && incarnation != 0 {
 		epoch := &metapb.ShardPosition{Term: term, Nonce: incarnation, Index: index}
 		history.epochs = append(history.epochs, epoch)
@@ -35,7 +35,7 @@ func (history *History) RecordEntry(store kv.Writer, index, term, incarnation ui
 	}
 }
 
-func (history *History) findEpoch(index uint64) *metapb.ShardPosition {
+func (history *PositionHistory) findEpoch(index uint64) *metapb.ShardPosition {
 	if count := sort.Search(len(history.epochs), func(offset int) bool { return history.epochs[offset].Index > index }); count > 0 {
 		return history.epochs[count-1]
 	}
@@ -43,7 +43,7 @@ func (history *History) findEpoch(index uint64) *metapb.ShardPosition {
 }
 
 // GetPosition returns the position of the applied entry at index, or nil if that precedes the first recorded one.
-func (history *History) GetPosition(index uint64) *metapb.ShardPosition {
+func (history *PositionHistory) GetPosition(index uint64) *metapb.ShardPosition {
 	if epoch := history.findEpoch(index); epoch != nil {
 		return &metapb.ShardPosition{Term: epoch.Term, Nonce: epoch.Nonce, Index: index}
 	}
@@ -51,7 +51,7 @@ func (history *History) GetPosition(index uint64) *metapb.ShardPosition {
 }
 
 // HasPosition reports whether position is nil, or among the entries up to appliedIndex.
-func (history *History) HasPosition(position *metapb.ShardPosition, appliedIndex uint64) bool {
+func (history *PositionHistory) HasPosition(position *metapb.ShardPosition, appliedIndex uint64) bool {
 	if position == nil {
 		return true
 	}
@@ -61,7 +61,7 @@ func (history *History) HasPosition(position *metapb.ShardPosition, appliedIndex
 
 // IsDiscarded reports whether the entries up to appliedIndex have replaced position. They never
 // replace a position of a later term: then this replica lags, or has the discarded history itself.
-func (history *History) IsDiscarded(position *metapb.ShardPosition, appliedIndex uint64) bool {
+func (history *PositionHistory) IsDiscarded(position *metapb.ShardPosition, appliedIndex uint64) bool {
 	if history.HasPosition(position, appliedIndex) {
 		return false
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestHistoryClassifiesPositions(t *testing.T) {
 	const appliedIndex = 15
-	store, history := kv.NewMemory(), &History{}
+	store, history := kv.NewMemory(), &PositionHistory{}
 	for offset, entry := range [][2]uint64{{2, 0}, {2, 7}, {2, 8}, {3, 0}, {3, 9}, {3, 0}} {
 		history.RecordEntry(store, 10+uint64(offset), entry[0], entry[1])
 	}

@@ -32,7 +32,7 @@ type State struct {
 	Leases      *lease.Table
 	Delegations *lock.Delegations
 	Version     volume.ClusterVersion
-	History     *History
+	History     *PositionHistory
 	Snapshots   *namespace.Catalog
 	Tenants     *namespace.Tenants
 

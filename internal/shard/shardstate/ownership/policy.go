@@ -92,8 +92,8 @@ func (plan *Plan) addSplit(descendant *node) {
 	}
 }
 
-func (plan *Plan) getHistory(current *node) *history {
-	series := &history{}
+func (plan *Plan) getHistory(current *node) *trafficHistory {
+	series := &trafficHistory{}
 	plan.traffic.addHistory(series, current, 1)
 	for _, descendant := range plan.split[current.inode] {
 		plan.traffic.addHistory(series, descendant, -1)
@@ -109,7 +109,7 @@ func (plan *Plan) getHistory(current *node) *history {
 
 // classifySubtree returns the traffic class of current, from as much evidence as its recent moves call for.
 // isOscillating means that it has moved too often to follow yet another region.
-func (plan *Plan) classifySubtree(current *node, series *history, record *metapb.OwnershipRecord) (result trafficClass, isOscillating bool) {
+func (plan *Plan) classifySubtree(current *node, series *trafficHistory, record *metapb.OwnershipRecord) (result trafficClass, isOscillating bool) {
 	minCount := int32(minWriteCount)
 	if record.Reason == metapb.Reason_REASON_SHARED {
 		minCount = minSharedWriteCount
@@ -174,7 +174,7 @@ func (plan *Plan) evaluate(current *node, record *metapb.OwnershipRecord, moveBu
 	return false
 }
 
-func (plan *Plan) moveToDominant(current *node, series *history, result trafficClass, record *metapb.OwnershipRecord) bool {
+func (plan *Plan) moveToDominant(current *node, series *trafficHistory, result trafficClass, record *metapb.OwnershipRecord) bool {
 	if !result.isDominated || uint32(result.region) == record.AssignedRegion || !plan.isWholeSubtree(current, series, result, record) {
 		return false
 	}
@@ -184,7 +184,7 @@ func (plan *Plan) moveToDominant(current *node, series *history, result trafficC
 
 // isAboutToMove reports whether the newer half of the window already shows that all of current has
 // another region. Children that crossed the threshold a bucket sooner would each get a needless record.
-func (plan *Plan) isAboutToMove(current *node, series *history, record *metapb.OwnershipRecord) bool {
+func (plan *Plan) isAboutToMove(current *node, series *trafficHistory, record *metapb.OwnershipRecord) bool {
 	newer := series.sum(0, baseWindow/2)
 	trend := trafficClass{isDominated: true, region: newer.getTop(), window: baseWindow / 2}
 	return newer.GetTotal() >= minWriteCount && newer.hasShare(trend.region, dominantPercent) &&
@@ -193,7 +193,7 @@ func (plan *Plan) isAboutToMove(current *node, series *history, record *metapb.O
 
 // followChildren moves a directory whose own writes say nothing, because several children
 // moved first. At a few writes a second it is chance whether they or the directory have enough evidence sooner.
-func (plan *Plan) followChildren(current *node, series *history, result trafficClass, record *metapb.OwnershipRecord) bool {
+func (plan *Plan) followChildren(current *node, series *trafficHistory, result trafficClass, record *metapb.OwnershipRecord) bool {
 	moved := slices.DeleteFunc(slices.Clone(plan.split[current.inode]), func(descendant *node) bool {
 		return descendant.parent != current.inode || descendant.moveBucket == 0 || plan.traffic.bucket-descendant.moveBucket > moveDecayBucketCount
 	})
@@ -207,7 +207,7 @@ func (plan *Plan) followChildren(current *node, series *history, result trafficC
 	}
 	result = classifyTraffic(&combined, getWindow(moveCount), minWriteCount)
 	isConcentrated := func(child *node) bool {
-		var childSeries history
+		var childSeries trafficHistory
 		plan.traffic.addHistory(&childSeries, child, 1)
 		return getWeight(&childSeries, result)*100 >= getWeight(&combined, result)*concentrationPercent
 	}
@@ -215,7 +215,7 @@ func (plan *Plan) followChildren(current *node, series *history, result trafficC
 }
 
 // getWeight returns the writes of series that support result.
-func getWeight(series *history, result trafficClass) int64 {
+func getWeight(series *trafficHistory, result trafficClass) int64 {
 	counts := series.sum(0, result.window)
 	if result.isDominated {
 		return int64(counts[result.region])
@@ -225,7 +225,7 @@ func getWeight(series *history, result trafficClass) int64 {
 
 // isWholeSubtree reports whether result is about current itself: no single child accounts for
 // it, no child that would move along contradicts it, and a mix is not just children with one region each.
-func (plan *Plan) isWholeSubtree(current *node, series *history, result trafficClass, record *metapb.OwnershipRecord) bool {
+func (plan *Plan) isWholeSubtree(current *node, series *trafficHistory, result trafficClass, record *metapb.OwnershipRecord) bool {
 	weight, remainder := getWeight(series, result), series.sum(0, result.window)
 	var localCount int32
 	for _, child := range plan.children[current.inode] {

@@ -38,10 +38,10 @@ func (counts *Counts) hasShare(region volume.Region, percent int64) bool {
 	return counts[region] > 0 && int64(counts[region])*100 >= int64(counts.GetTotal())*percent
 }
 
-// history holds the complete buckets, newest first.
-type history [historyLength]Counts
+// trafficHistory holds the complete buckets, newest first.
+type trafficHistory [historyLength]Counts
 
-func (series *history) sum(start, end int) (total Counts) {
+func (series *trafficHistory) sum(start, end int) (total Counts) {
 	for _, counts := range series[start:end] {
 		total.add(counts, 1)
 	}
@@ -175,7 +175,7 @@ func (traffic *Traffic) getRecent(current *node, bucketCount int64) (total Count
 	return total
 }
 
-func (traffic *Traffic) addHistory(series *history, current *node, sign int32) {
+func (traffic *Traffic) addHistory(series *trafficHistory, current *node, sign int32) {
 	for _, recent := range current.samples {
 		if age := traffic.bucket - 1 - recent.bucket; age >= 0 {
 			series[age].add(recent.counts, sign)

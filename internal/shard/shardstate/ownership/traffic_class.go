@@ -32,7 +32,7 @@ func getWindow(moveCount int) int {
 	return min(baseWindow<<min(max(moveCount-1, 0), 3), historyLength)
 }
 
-func classifyTraffic(series *history, minWindow int, minCount int32) trafficClass {
+func classifyTraffic(series *trafficHistory, minWindow int, minCount int32) trafficClass {
 	if newer, older, window, isSustained := splitWindow(series, minWindow, minCount); isSustained {
 		whole := series.sum(0, window)
 		region := whole.getTop()
@@ -52,7 +52,7 @@ func classifyTraffic(series *history, minWindow int, minCount int32) trafficClas
 
 // splitWindow returns the halves of the shortest window with minCount writes.
 // isSustained means that the writes span it, so they are not one burst.
-func splitWindow(series *history, minWindow int, minCount int32) (newer, older Counts, window int, isSustained bool) {
+func splitWindow(series *trafficHistory, minWindow int, minCount int32) (newer, older Counts, window int, isSustained bool) {
 	for window = minWindow; window <= historyLength; window += 2 {
 		if whole := series.sum(0, window); whole.GetTotal() >= minCount {
 			newer, older = series.sum(0, window/2), series.sum(window/2, window)

@@ -7,13 +7,13 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// retentionKey has either the handle of an open directory or a node, which the kernel can use without a request.
-type retentionKey struct {
+// referenceKey has either the handle of an open directory or a node, which the kernel can use without a request.
+type referenceKey struct {
 	node            client.Inode
 	directoryHandle uint64
 }
 
-type retention struct {
+type inodeReference struct {
 	inode     client.Inode
 	slotIndex int
 	// referenceCount counts only this daemon's replies, and only for a directory or a FIFO.
@@ -22,26 +22,26 @@ type retention struct {
 	release func()
 }
 
-// retentionTable keeps the cluster from collecting open directories, and the FIFOs and unlinked nodes that the
+// inodeReferenceTable keeps the cluster from collecting open directories, and the FIFOs and unlinked nodes that the
 // kernel has not forgotten. The supervisor's table mirrors it.
-type retentionTable struct {
+type inodeReferenceTable struct {
 	shared *supervisor.HandleTable
 
 	mu          sync.Mutex
-	retentions  map[retentionKey]*retention
+	references  map[referenceKey]*inodeReference
 	freeIndexes []int
 }
 
-func newRetentionTable(shared *supervisor.HandleTable) *retentionTable {
-	table := &retentionTable{shared: shared, retentions: make(map[retentionKey]*retention)}
-	slots := shared.GetRetentionSlots()
+func newInodeReferenceTable(shared *supervisor.HandleTable) *inodeReferenceTable {
+	table := &inodeReferenceTable{shared: shared, references: make(map[referenceKey]*inodeReference)}
+	slots := shared.GetReferenceSlots()
 	for index := range slots {
 		if inode := client.Inode(slots[index].Inode.Load()); inode != 0 {
-			key := retentionKey{directoryHandle: slots[index].DirectoryHandle.Load()}
+			key := referenceKey{directoryHandle: slots[index].DirectoryHandle.Load()}
 			if key.directoryHandle == 0 {
 				key.node = inode
 			}
-			table.retentions[key] = &retention{inode: inode, slotIndex: index}
+			table.references[key] = &inodeReference{inode: inode, slotIndex: index}
 		} else {
 			table.freeIndexes = append(table.freeIndexes, index)
 		}
@@ -50,37 +50,37 @@ func newRetentionTable(shared *supervisor.HandleTable) *retentionTable {
 }
 
 // retainInherited precedes the first addReferences.
-func (table *retentionTable) retainInherited(inodes *client.InodeClient) {
+func (table *inodeReferenceTable) retainInherited(inodes *client.InodeClient) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	for _, inherited := range table.retentions {
+	for _, inherited := range table.references {
 		inherited.release = inodes.Retain(inherited.inode)
 	}
 }
 
 // addReferences fails with ENFILE if the table has supervisor.MaxHandleCount keys.
-func (table *retentionTable) addReferences(inodes *client.InodeClient, key retentionKey, inode client.Inode, count uint64) error {
+func (table *inodeReferenceTable) addReferences(inodes *client.InodeClient, key referenceKey, inode client.Inode, count uint64) error {
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	if table.retentions[key] == nil {
-		index, err := supervisor.AllocateIndex(&table.freeIndexes, table.shared.AddRetentionSlot)
+	if table.references[key] == nil {
+		index, err := supervisor.AllocateIndex(&table.freeIndexes, table.shared.AddReferenceSlot)
 		if err != nil {
 			return err
 		}
-		slot := &table.shared.GetRetentionSlots()[index]
+		slot := &table.shared.GetReferenceSlots()[index]
 		slot.DirectoryHandle.Store(key.directoryHandle)
 		slot.Inode.Store(uint64(inode))
-		table.retentions[key] = &retention{inode: inode, slotIndex: index, release: inodes.Retain(inode)}
+		table.references[key] = &inodeReference{inode: inode, slotIndex: index, release: inodes.Retain(inode)}
 	}
-	table.retentions[key].referenceCount += count
+	table.references[key].referenceCount += count
 	return nil
 }
 
 // removeReferences ignores an unknown key. isInKernel is asked about a node that may have only uncounted references left.
-func (table *retentionTable) removeReferences(key retentionKey, count uint64, isInKernel func(client.Inode) bool) {
+func (table *inodeReferenceTable) removeReferences(key referenceKey, count uint64, isInKernel func(client.Inode) bool) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	known := table.retentions[key]
+	known := table.references[key]
 	if known == nil {
 		return
 	}
@@ -90,7 +90,7 @@ func (table *retentionTable) removeReferences(key retentionKey, count uint64, is
 	if known.release != nil {
 		known.release()
 	}
-	delete(table.retentions, key)
-	table.shared.GetRetentionSlots()[known.slotIndex].Inode.Store(0)
+	delete(table.references, key)
+	table.shared.GetReferenceSlots()[known.slotIndex].Inode.Store(0)
 	table.freeIndexes = append(table.freeIndexes, known.slotIndex)
 }
