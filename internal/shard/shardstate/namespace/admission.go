@@ -76,19 +76,3 @@ func (m *mutation) countErasure(item *metapb.QueueItem, delta int64) {
 		saveNumber(m.store, key, count)
 	}
 }
-
-// UpgradeToVersion2 adds the records that version 2 derives from the state of version 1.
-func UpgradeToVersion2(store kv.Writer) {
-	// This is at most the index of the entry that raises the version.
-	index := GetUsage(store).Index + 1
-	m := newMutation(&Context{Index: index, Version: volume.ClusterVersion2}, store)
-	if count := m.usage.QueueLengths[metapb.Queue_QUEUE_ERASED_RANGES]; count > 0 {
-		for _, item := range ListQueue(store, metapb.Queue_QUEUE_ERASED_RANGES, 0, index, int(count)) {
-			m.countErasure(item, 1)
-		}
-	}
-	if m.usage.ByteCount > 0 {
-		m.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_SURVEYS})
-	}
-	m.saveUsage()
-}

@@ -107,13 +107,6 @@ func setsTimes(change *metapb.AttributeChange) bool {
 	return change.AccessTime != nil || change.ModifyTime != nil
 }
 
-// setsOnlyChangeTime identifies a Write that older clients committed in the background, perhaps after later changes.
-func setsOnlyChangeTime(write *metapb.Write) bool {
-	change := write.Attributes
-	return write.Create == nil && !changesContent(write) && change.GetChangeTime() != nil &&
-		!setsTimes(change) && change.Mode == nil && change.Uid == nil && change.Gid == nil && !change.ClearsPrivileges
-}
-
 func isEarlier(first, second *metapb.Timestamp) bool {
 	return cmp.Or(cmp.Compare(first.GetSeconds(), second.GetSeconds()), cmp.Compare(first.GetNanoseconds(), second.GetNanoseconds())) < 0
 }

@@ -120,21 +120,3 @@ func restoreWriters(file *inodeRecord, undo *metapb.UndoRecord) {
 func (record *inodeRecord) listBlockingWriters(isReplacing bool) []*metapb.Writer {
 	return slices.DeleteFunc(slices.Clone(record.Writers), func(writer *metapb.Writer) bool { return writer.IsAppendOnly && !isReplacing })
 }
-
-// checkWriters refuses, under cluster version 3, to give file a name while other sessions may have changes of it.
-// A live session deregisters when the next attempt recalls its write lease, or is fenced.
-// The transaction's own has committed its changes.
-func (s *stage) checkWriters(file *inodeRecord) syscall.Errno {
-	writers := file.listBlockingWriters(slices.ContainsFunc(s.steps, func(step *metapb.EntryStep) bool {
-		return step.Inode == uint64(file.id()) && step.ExpectedInode != 0 && step.ExpectedInode != step.Inode
-	}))
-	switch {
-	case s.isResolving || s.Version.HasOrderedLossMarks():
-		return 0
-	case slices.ContainsFunc(writers, s.isWriterFenced):
-		return syscall.EIO
-	case slices.ContainsFunc(writers, func(writer *metapb.Writer) bool { return writer.Session != uint64(s.Session) }):
-		return syscall.EAGAIN
-	}
-	return 0
-}
