@@ -51,3 +51,9 @@ func (s *stage) checkWriters(file *inodeRecord) syscall.Errno {
 	}
 	return 0
 }
+
+// isReplacedByRename reports whether a rename took the name after an older client's open had found it absent.
+// The create is then ordered before that rename, which has replaced the file. Current clients never set IsNameAbsent.
+func isReplacedByRename(create *metapb.Create, entry *metapb.DirectoryEntry) bool {
+	return entry.Origin == metapb.EntryOrigin_ENTRY_ORIGIN_REPLACE && create.IsNameAbsent && !create.IsExclusive
+}

@@ -204,8 +204,7 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 		return writeTarget{}, errno
 	}
 	entry := loadEntry(m.store, directoryID, string(create.Name))
-	// The name was absent when open ran, so the create can be ordered before the rename, which has then replaced the file.
-	isReplaced := entry.Origin == metapb.EntryOrigin_ENTRY_ORIGIN_REPLACE && create.IsNameAbsent && !create.IsExclusive
+	isReplaced := isReplacedByRename(create, entry)
 	if entry.Inode != 0 && !isReplaced {
 		file, errno := m.bindExistingFile(write, entry)
 		if errno != 0 {
