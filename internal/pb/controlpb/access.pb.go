@@ -88,8 +88,10 @@ type Caller struct {
 	Address         string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Tenant          uint64                 `protobuf:"fixed64,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	IsReadOnly      bool                   `protobuf:"varint,5,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The client completes no lock call later than volume.RevocationTerm after it sent its last acknowledged renewal.
+	HasRevocationTerm bool `protobuf:"varint,6,opt,name=has_revocation_term,json=hasRevocationTerm,proto3" json:"has_revocation_term,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -153,6 +155,13 @@ func (x *Caller) GetTenant() uint64 {
 func (x *Caller) GetIsReadOnly() bool {
 	if x != nil {
 		return x.IsReadOnly
+	}
+	return false
+}
+
+func (x *Caller) GetHasRevocationTerm() bool {
+	if x != nil {
+		return x.HasRevocationTerm
 	}
 	return false
 }
@@ -814,14 +823,15 @@ var File_internal_pb_controlpb_access_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_access_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/pb/controlpb/access.proto\x12\fkivo.control\"\xae\x01\n" +
+	"\"internal/pb/controlpb/access.proto\x12\fkivo.control\"\xde\x01\n" +
 	"\x06Caller\x12%\n" +
 	"\x0ecertificate_id\x18\x01 \x01(\tR\rcertificateId\x12)\n" +
 	"\x10certificate_name\x18\x02 \x01(\fR\x0fcertificateName\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\x06R\x06tenant\x12 \n" +
 	"\fis_read_only\x18\x05 \x01(\bR\n" +
-	"isReadOnly\"d\n" +
+	"isReadOnly\x12.\n" +
+	"\x13has_revocation_term\x18\x06 \x01(\bR\x11hasRevocationTerm\"d\n" +
 	"\n" +
 	"Revocation\x12%\n" +
 	"\x0ecertificate_id\x18\x01 \x01(\tR\rcertificateId\x12\x12\n" +

@@ -29,6 +29,7 @@ func (m *Caller) CloneVT() *Caller {
 	r.Address = m.Address
 	r.Tenant = m.Tenant
 	r.IsReadOnly = m.IsReadOnly
+	r.HasRevocationTerm = m.HasRevocationTerm
 	if rhs := m.CertificateName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -309,6 +310,16 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRevocationTerm {
+		i--
+		if m.HasRevocationTerm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsReadOnly {
 		i--
@@ -972,6 +983,9 @@ func (m *Caller) SizeVT() (n int) {
 	if m.IsReadOnly {
 		n += 2
 	}
+	if m.HasRevocationTerm {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1394,6 +1408,26 @@ func (m *Caller) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsReadOnly = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRevocationTerm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRevocationTerm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2196,8 +2196,9 @@ type Location struct {
 	WriteRates []float64 `protobuf:"fixed64,7,rep,packed,name=write_rates,json=writeRates,proto3" json:"write_rates,omitempty"`
 	// The narrowest retained subtree that contains the inode, for each region that has one.
 	Retentions []*Retention `protobuf:"bytes,8,rep,name=retentions,proto3" json:"retentions,omitempty"`
-	// Attributes.tenant.
+	// Attributes.tenant, and the S_IFMT bits of Attributes.mode.
 	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Type          uint32 `protobuf:"varint,51,opt,name=type,proto3" json:"type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2291,6 +2292,13 @@ func (x *Location) GetRetentions() []*Retention {
 func (x *Location) GetTenant() uint64 {
 	if x != nil {
 		return x.Tenant
+	}
+	return 0
+}
+
+func (x *Location) GetType() uint32 {
+	if x != nil {
+		return x.Type
 	}
 	return 0
 }
@@ -2933,7 +2941,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xc0\x02\n" +
+	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xd4\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x1d\n" +
@@ -2947,7 +2955,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
 	"retentions\x18\b \x03(\v2\x14.kivo.meta.RetentionR\n" +
 	"retentions\x12\x16\n" +
-	"\x06tenant\x182 \x01(\x06R\x06tenant\"'\n" +
+	"\x06tenant\x182 \x01(\x06R\x06tenant\x12\x12\n" +
+	"\x04type\x183 \x01(\rR\x04type\"'\n" +
 	"\x0fGetOwnerRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\x86\x01\n" +
 	"\x0fSetOwnerRequest\x12\x14\n" +
