@@ -1,9 +1,3 @@
-// Package shard is the protocol of one replica of a shard. A Replica proposes its clients'
-// operations, answers their reads, subleases to them, and holds each answer until the changes
-// that it depends on are released. docs/design/architecture.md describes the protocol.
-//
-// A Replica has no mutex, goroutine, clock or randomness. Equal events give equal output,
-// except in the choice of leases to evict from a full table. Package driver runs a Replica in a node.
 package shard
 
 import (

@@ -12,9 +12,9 @@ type ClusterVersion uint32
 const (
 	// ClusterVersion1 is the version of a log in which no entry names one.
 	ClusterVersion1 ClusterVersion = 1
-	// ClusterVersion2 adds write leases and the checks that docs/formats.md lists.
+	// ClusterVersion2 adds write leases and the checks that the comment of package shardstate lists.
 	ClusterVersion2 ClusterVersion = 2
-	// ClusterVersion3 has the rules that docs/formats.md lists.
+	// ClusterVersion3 has the rules that the comment of package shardstate lists.
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 has the rules that docs/formats.md lists. Each rule is a method of ClusterVersion.
 	ClusterVersion4 ClusterVersion = 4

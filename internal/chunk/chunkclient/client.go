@@ -1,5 +1,3 @@
-// Package chunkclient uploads and reads chunks. It prefers the nodes of its own
-// region, and retries through other regions while those fail.
 package chunkclient
 
 import (

@@ -1,6 +1,3 @@
-// Package chunkserver replicates a node's chunk store: it serves uploads and
-// reads, decides abandoned uploads, and repairs, scrubs and collects in the
-// background. docs/design/storage.md describes the protocol.
 package chunkserver
 
 import (

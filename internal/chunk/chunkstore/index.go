@@ -15,7 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/storage/kv"
 )
 
-// The first byte of an index key. docs/design/storage.md lists the keys and values.
+// The first byte of an index key. The package comment lists the keys and values.
 const (
 	prefixBatch     = 'b'
 	prefixChunk     = 'c'

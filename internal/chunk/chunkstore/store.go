@@ -1,11 +1,3 @@
-// Package chunkstore keeps one node's chunks in append-only segment files,
-// with an index in Pebble.
-//
-// A write costs one sync, of its segment. The index is updated afterwards
-// without a sync, in a batch that also records how much of the segment it
-// covers. Pebble loses only a suffix of its batches in a crash, so recovery
-// replays the uncovered tail of each segment. Deletions, refusals and
-// compaction sync the index instead.
 package chunkstore
 
 import (

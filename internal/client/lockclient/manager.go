@@ -1,6 +1,3 @@
-// Package lockclient is the client side of file locks: arbitration among local
-// processes, lazy unlock, and reclaim after a lost session.
-// docs/design/sessions-and-locks.md describes the protocol.
 package lockclient
 
 import (

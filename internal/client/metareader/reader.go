@@ -1,5 +1,3 @@
-// Package metareader answers a client's metadata reads from the lease cache,
-// and fetches from shard replicas what the cache cannot answer.
 package metareader
 
 import (

@@ -1,9 +1,3 @@
-// Package router is the connection layer of a client. It keeps a session open,
-// follows the cluster map, and routes each request to a usable shard replica.
-//
-// A Session is the unit of exactly-once execution. Its requests are resent, in
-// order, until they are answered or the session ends, and never under another
-// session. A Router replaces a session that has ended with a new one.
 package router
 
 import (

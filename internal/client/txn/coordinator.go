@@ -1,10 +1,3 @@
-// Package txn plans and coordinates the operations that change directory
-// entries: mkdir, mknod, symlink, link, unlink, rmdir and rename.
-//
-// The client plans an operation from what it has seen of the namespace, and
-// states that as the preconditions of a transaction. The shards check them, so
-// a stale view costs a retry and never a wrong result. A transaction takes one
-// commit, whether it has one participant or several.
 package txn
 
 import (

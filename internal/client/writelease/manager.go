@@ -1,5 +1,3 @@
-// Package writelease holds a client's write leases. A client changes a regular file only under
-// one, and returns it once the changes are committed. docs/design/write-leases.md describes the protocol.
 package writelease
 
 import (

@@ -1,6 +1,3 @@
-// Package control implements the control log: the cluster map, client sessions,
-// inode ranges, snapshots and the directory-move lock. Every node runs a Service, and the
-// three that hold a replica serve the others. docs/design/sessions-and-locks.md describes the protocols.
 package control
 
 import (

@@ -1,9 +1,3 @@
-// Package fsck checks a volume while it is in use.
-//
-// Each shard checks one snapshot of itself, which is exact. The snapshots of
-// different shards are taken at different times, so a mismatch between two is
-// only a candidate. It is a problem if a later read shows that the inode has
-// not changed since before the first snapshot.
 package fsck
 
 import (

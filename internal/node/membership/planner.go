@@ -1,6 +1,3 @@
-// Package membership changes the cluster map. A controller on the control
-// log's leader marks nodes out and in, and moves replicas between the nodes of
-// a region; administrators add, drain and remove nodes.
 package membership
 
 import (

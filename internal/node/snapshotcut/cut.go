@@ -1,5 +1,3 @@
-// Package snapshotcut runs the steps of a snapshot in all shards. The control leader calls it, and logs each step's outcome.
-// model/snapshot_cut.pml checks the protocol.
 package snapshotcut
 
 import (

@@ -1,8 +1,3 @@
-// Package maintenance processes the queues of the shards that a node leads: it
-// recovers abandoned transactions and uploads, and collects what is no longer used.
-//
-// Every change is an idempotent command whose conditions apply checks again, so
-// a deposed leader that keeps working does no harm.
 package maintenance
 
 import (

@@ -1,6 +1,3 @@
-// Package shardstate is the replicated state machine of one shard. It combines
-// the namespace, locks, sessions, ownership and regional leases, and computes
-// which regions must confirm each change. It has no I/O, clock or goroutines of its own.
 package shardstate
 
 import (

@@ -1,6 +1,3 @@
-// Package raftgroup is the replication protocol of one node's Raft groups: the shards and the control log.
-// Node and Applier take events and the time, and return work. They start no goroutine or timer, and reach
-// the disk only through interfaces. Package rafthost runs them. docs/design/replication.md describes the protocols.
 package raftgroup
 
 import (

@@ -1,5 +1,3 @@
-// Package rafthost runs a raftgroup.Node on real disks, sockets, timers and goroutines. All groups
-// share one synced log store, one state store and one event loop.
 package rafthost
 
 import (

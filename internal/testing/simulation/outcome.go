@@ -1,6 +1,3 @@
-// Package simulation runs whole clusters under faults in a deterministic simulation. docs/testing.md describes it.
-//
-// Its tests build the program in the directory scenario with package rewrite, and start one process for each seed.
 package simulation
 
 import "time"

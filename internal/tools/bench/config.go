@@ -1,8 +1,3 @@
-// Package bench offers load to a volume at a fixed rate, times each request
-// from when it was due, and verifies every answer.
-//
-// A coordinator process creates the directories, starts the client processes,
-// merges their samples, and finally reads back what was acknowledged as saved.
 package bench
 
 import (

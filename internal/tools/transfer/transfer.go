@@ -1,8 +1,3 @@
-// Package transfer copies, synchronizes and removes trees in parallel, with many small files in each commit.
-//
-// A run keeps no state of its own. A file gets its name only when it is complete and has its
-// modification time, so a file whose size and time match the source is done. Running a
-// synchronization again therefore both resumes it and catches up.
 package transfer
 
 import (

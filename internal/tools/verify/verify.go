@@ -1,5 +1,3 @@
-// Package verify runs worker processes against mounts, under faults, and leaves
-// a history for package check. It uses only system calls and the kivo command.
 package verify
 
 import (

@@ -1,5 +1,3 @@
-// Package ownership decides which region owns each subtree of a shard. It has
-// no I/O, clock or goroutines of its own.
 package ownership
 
 import (

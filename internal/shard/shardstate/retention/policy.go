@@ -1,5 +1,3 @@
-// Package retention decides which leases a region retains through other
-// regions' writes. Its answers affect speed only. It has no I/O, clock or goroutines of its own.
 package retention
 
 import (

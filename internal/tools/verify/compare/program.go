@@ -1,5 +1,3 @@
-// Package compare runs seeded random programs on several mounts and on a local
-// directory, one call at a time, and requires the same results from both.
 package compare
 
 import (
