@@ -230,6 +230,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		OnDiverged:       inodes.notifier.invalidateInode,
 		Logger:           options.Logger,
 		Registerer:       options.Registerer,
+		Region:           endpoint.Cluster.Regions[region],
 	})
 	inodes.transactions = txn.New(transactionBackend{inodes}, endpoint.Cluster.ShardCount)
 	promauto.With(options.Registerer).NewGaugeFunc(

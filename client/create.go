@@ -23,6 +23,11 @@ func (inodes *InodeClient) Create(ctx context.Context, directory Inode, name str
 // IsCreateBuffered reports whether the create that returned the handle was not confirmed by all regions then. It never waits.
 func (handle *Handle) IsCreateBuffered() bool { return handle.descriptor.IsAccepted() }
 
+// RecordLookups adds the time that the path of a new file took to resolve to the metrics of its first save.
+func (handle *Handle) RecordLookups(duration time.Duration) {
+	handle.descriptor.RecordLookups(duration)
+}
+
 // HoldCreateLease is [InodeClient.HoldWriteLease] while the file's create is buffered. Otherwise it returns nil. It never waits.
 func (handle *Handle) HoldCreateLease() *LeaseHold {
 	if pin := handle.descriptor.HoldFirstLease(); pin != nil {

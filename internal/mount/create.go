@@ -34,6 +34,7 @@ func (handler *handler) createFile(input *fuse.CreateIn, name string, out *fuse.
 	flags := int(input.Flags) & openFlagsMask
 	var handle *client.Handle
 	var entry client.Entry
+	lookupDuration := handler.metrics.lookups.getTotal(input.Pid, time.Now())
 	status := handler.createEntry(&input.InHeader, name, &out.EntryOut, func(directory client.Inode) (_ client.Entry, err error) {
 		handle, entry, err = handler.inodes.Create(handler.withCaller(&input.InHeader), directory, name, flags, getNewInode(&input.InHeader, input.Mode))
 		return entry, err
@@ -41,6 +42,7 @@ func (handler *handler) createFile(input *fuse.CreateIn, name string, out *fuse.
 	if !status.Ok() {
 		return status
 	}
+	handle.RecordLookups(lookupDuration)
 	return handler.registerFile(handle, entry.Inode, &entry.Attributes, flags, true, &out.OpenOut)
 }
 

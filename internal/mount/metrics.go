@@ -17,6 +17,7 @@ type metrics struct {
 	failedCloses   prometheus.Counter
 	notifications  *prometheus.CounterVec
 	expiredRecalls prometheus.Counter
+	lookups        lookupDurations
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {

@@ -189,8 +189,10 @@ func (server *server) sendReply(worker *worker, call *interruptibleCall, message
 	default:
 		server.writer.WriteReply(message)
 	}
+	replyTime := time.Now()
+	server.fileSystem.metrics.lookups.recordRequest(call, replyTime)
 	// The EIO that a killed caller gets for an interrupted request is no failure of the mount.
-	server.fileSystem.metrics.observeRequest(call.opcode, status == fuse.EIO && outcome != fuse.EINTR, time.Since(call.startTime))
+	server.fileSystem.metrics.observeRequest(call.opcode, status == fuse.EIO && outcome != fuse.EINTR, replyTime.Sub(call.startTime))
 	return true
 }
 

@@ -131,7 +131,9 @@ type call struct {
 	*metapb.Request
 	attachment *Attachment
 	startTime  time.Time
-	heldSize   int
+	// proposalTime is that of the operation's first proposal, and applyTime when it last applied.
+	proposalTime, applyTime time.Time
+	heldSize                int
 	// heldResponseSize is the part of heldSize that hold has added.
 	heldResponseSize int
 	// claim is nil unless the call's operation is in the claim table.
@@ -156,6 +158,7 @@ func (replica *Replica) respond(current *call, response *metapb.Response) {
 	current.attachment.requestCount--
 	current.attachment.heldSize -= current.heldSize
 	replica.observeResponse(current, response)
+	current.addWritePhases(response, replica.now)
 	response.Id = current.Id
 	if response.Status == metapb.Status_STATUS_OK && replica.state != nil {
 		response.Position = replica.state.History.GetPosition(replica.appliedIndex)

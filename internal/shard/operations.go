@@ -54,6 +54,9 @@ func (replica *Replica) proposeOperation(current *call, now time.Time) {
 	if !replica.claimNames(current, now) {
 		return
 	}
+	if current.proposalTime.IsZero() {
+		current.proposalTime = now
+	}
 	entry := &metapb.LogEntry{Kind: &metapb.LogEntry_Operation{Operation: current.GetOperation()}, QueuesIfBlocked: true}
 	if region := current.attachment.region; region != replica.Region {
 		entry.ClientRegion = new(uint32(region))
@@ -69,6 +72,7 @@ func (replica *Replica) proposeOperation(current *call, now time.Time) {
 }
 
 func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
+	current.applyTime = entry.now
 	replica.updateClaim(current, entry.Disposition)
 	switch entry.Disposition {
 	case shardstate.Fenced:
@@ -95,6 +99,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 		}
 		reply := replica.newResponseBuilder(current, entry.now)
 		reply.response.Result, reply.condition = entry.Operation, replica.release.getEntryCondition(entry)
+		reply.response.IsNameShared = len(entry.Created) > 0 && isNameShared(entry.Changes)
 		if change := entry.GetOperation().GetNamespace(); change != nil && change.GetConfirmUpload() == nil && !change.GetWrite().IsWriterUpdate() {
 			reply.addOperationDependencies(entry, change)
 			reply.addOperationFacts(entry)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/savetrace"
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/pb/metapb"
 )
@@ -56,6 +57,9 @@ func (table *Table) attemptCreate(ctx context.Context, created *creation, create
 		file.submitCreate(session, created, createTime)
 		return table.config.RunUninterrupted(ctx, created.waitForOpen)
 	})
+	if err == nil {
+		descriptor.file.updateTrace((*savetrace.Trace).RecordOpen)
+	}
 	if err == nil && created.isAccepted() {
 		descriptor.isAccepted = true
 		descriptor.changeCount.Add(1)
@@ -69,7 +73,7 @@ func (file *File) submitCreate(session *router.Session, created *creation, creat
 	first, timestamp := file.addCommitLocked(session), writebuffer.EncodeTime(createTime)
 	created.file, created.owner, first.create, first.isAtomic = file, first, created, true
 	first.batch.SetAttributes(&metapb.AttributeChange{AccessTime: timestamp, ModifyTime: timestamp, ChangeTime: timestamp})
-	file.awaitsFirstSave = true
+	file.awaitsFirstSave, file.trace = true, savetrace.Start(createTime)
 	file.chargeLocked(first, file.table.commitOverhead)
 	file.startSyncLocked()
 }

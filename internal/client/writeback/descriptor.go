@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/kivane/kivo/internal/client/savetrace"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -84,7 +85,9 @@ func (descriptor *Descriptor) Sync(ctx context.Context) error {
 
 func (descriptor *Descriptor) save(ctx context.Context) error {
 	changeCount := descriptor.getChangeCount()
+	descriptor.file.updateTrace((*savetrace.Trace).RecordSync)
 	err := cmp.Or(descriptor.syncAndNoteSave(ctx), descriptor.getLoss().report())
+	descriptor.file.endTrace(err == nil)
 	if err == nil {
 		descriptor.savedCount.Store(changeCount)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kivane/kivo/internal/client/commitqueue"
 	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/savetrace"
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -52,6 +53,8 @@ type File struct {
 	hasAddedBytes bool
 	quota         fileQuota
 	appends       appendTracker
+	// trace is set from the file's create until its first close or fsync.
+	trace *savetrace.Trace
 }
 
 // change describes one call that modifies a File.
@@ -187,6 +190,7 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 	changed.isOverwriting = changed.isOverwriting || requested.mode == writelease.ModeExclusive
 	addedSize, filled := requested.apply(changed)
 	file.countChangeLocked(&requested, changed.lease)
+	file.trace.RecordWrite(requested.size)
 	if addedSize > 0 {
 		usedSize += int64(addedSize) + segmentOverhead
 	}

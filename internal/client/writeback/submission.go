@@ -34,6 +34,7 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 	operation.Predecessor = predecessor
 	stamp := file.table.config.Metadata.Cache().NewStamp()
 	file.table.metrics.commits.Inc()
+	file.trace.RecordSubmission()
 	onReply := func(reply router.Reply) {
 		addWrittenExtents(write, reply.Response)
 		file.handleReply(submitted, operation, stamp, reply)
@@ -120,6 +121,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	if !answered.IsAwaitingAnswer(operation.GetSequence()) {
 		return
 	}
+	file.trace.RecordAnswer(reply.Response)
 	if reply.Err == nil && !file.quota.isReplyOutdated(answered, reply.Response.Allowance) {
 		file.updateQuotaLocked(reply.Response.Allowance, true)
 	}

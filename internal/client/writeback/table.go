@@ -59,6 +59,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
+	// Region labels the metrics of saves.
+	Region string
 }
 
 // Table holds the Files of one client.
@@ -94,7 +96,7 @@ func NewTable(config Config) *Table {
 	table := &Table{
 		config:         config,
 		startTime:      suspend.Now(),
-		metrics:        newMetrics(config.Registerer),
+		metrics:        newMetrics(config.Registerer, config.Region),
 		budget:         newBudget(config.BufferSize),
 		commitOverhead: max(minCommitOverhead, config.BufferSize/maxCommitCount),
 		files:          make(map[volume.InodeID]*File),

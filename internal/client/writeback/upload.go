@@ -57,6 +57,7 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 		return
 	}
 	owner.uploads = slices.Delete(owner.uploads, index, index+1)
+	file.trace.RecordUploadEnd()
 	switch {
 	case err == nil:
 		file.handleStoredLocked(owner, ended.pack)
