@@ -13,7 +13,7 @@ from typing import Any
 PHASES = ("lookup", "create", "write", "submit", "transit", "queue", "commit", "release", "upload", "finish")
 # The name of a row, and the range of ranks of its saves.
 RANK_RANGES = (("median", 0.25, 0.75), ("90-99%", 0.9, 0.99), ("99-99.9%", 0.99, 0.999), ("top 1%", 0.99, 1.0))
-SAVE_KINDS = ("private", "shared", "large")
+SAVE_KINDS = ("private", "shared", "synchronous", "large")
 
 # Maps the upper bound of a class of durations to its "count", and to the seconds of each phase.
 Classes = dict[float, dict[str, float]]
@@ -42,6 +42,8 @@ def compute_mean_phases(classes: Classes, start_rank: float, end_rank: float) ->
     """Returns the mean milliseconds of each phase. The saves of a class count as equal."""
     save_count, rank, means = count_saves(classes), 0.0, [0.0] * len(PHASES)
     for _, sums in sorted(classes.items()):
+        if sums["count"] < 1:
+            continue
         next_rank = rank + sums["count"] / save_count
         if (overlap := min(next_rank, end_rank) - max(rank, start_rank)) > 0:
             weight = overlap / (end_rank - start_rank)
@@ -51,13 +53,13 @@ def compute_mean_phases(classes: Classes, start_rank: float, end_rank: float) ->
 
 
 def print_save_phases(results: list[dict[str, Any]], kinds: tuple[str, ...] = SAVE_KINDS) -> None:
-    print(f"{'mean ms':24}", *(f"{name:>7}" for name in ("total", *PHASES)))
+    print(f"{'mean ms':28}", *(f"{name:>7}" for name in ("total", *PHASES)))
     for (kind, region), classes in sorted(group_classes(results).items()):
         if kind in kinds:
             for name, start_rank, end_rank in RANK_RANGES:
                 means = compute_mean_phases(classes, start_rank, end_rank)
-                print(f"{kind:7} {region:7} {name:8}", *(f"{value:7.1f}" for value in (sum(means), *means)))
-            print(f"{kind:7} {region:7} {count_saves(classes):.0f} saves")
+                print(f"{kind:11} {region:7} {name:8}", *(f"{value:7.1f}" for value in (sum(means), *means)))
+            print(f"{kind:11} {region:7} {count_saves(classes):.0f} saves")
 
 
 def main() -> None:

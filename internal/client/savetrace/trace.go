@@ -35,11 +35,12 @@ type kind int
 const (
 	kindPrivate kind = iota
 	kindShared
+	kindSynchronous
 	kindLarge
 	kindCount
 )
 
-var kindNames = [kindCount]string{"private", "shared", "large"}
+var kindNames = [kindCount]string{"private", "shared", "synchronous", "large"}
 
 // Trace records the events of one save. It is not safe for concurrent use. Its Record methods accept a nil receiver.
 type Trace struct {
@@ -48,12 +49,14 @@ type Trace struct {
 	createTime, openTime, syncTime, submitTime, answerTime, uploadEndTime time.Time
 	// These are from the last answer.
 	queueDuration, commitDuration, releaseDuration time.Duration
-	isShared                                       bool
+	isShared, isSynchronous                        bool
 	writtenSize                                    int
 }
 
-// Start begins the trace of a save whose create began at createTime.
-func Start(createTime time.Time) *Trace { return &Trace{createTime: createTime} }
+// Start begins the trace of a save whose create began at createTime. isSynchronous means that its flags make open wait for the commit.
+func Start(createTime time.Time, isSynchronous bool) *Trace {
+	return &Trace{createTime: createTime, isSynchronous: isSynchronous}
+}
 
 // RecordLookups records the time that the path of the file took to resolve before the create.
 func (trace *Trace) RecordLookups(duration time.Duration) {
@@ -111,6 +114,8 @@ func (trace *Trace) getKind() kind {
 	switch {
 	case trace.writtenSize > maxSmallFileSize:
 		return kindLarge
+	case trace.isSynchronous:
+		return kindSynchronous
 	case trace.isShared:
 		return kindShared
 	default:

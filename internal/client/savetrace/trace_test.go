@@ -32,14 +32,14 @@ func collectSave(t *testing.T, trace *Trace) (phases map[string]int, kind, bound
 	return phases, kind, bound
 }
 
-func runAfter(milliseconds time.Duration, record func()) {
-	time.Sleep(milliseconds * time.Millisecond)
+func runAfter(milliseconds int, record func()) {
+	time.Sleep(time.Duration(milliseconds) * time.Millisecond)
 	record()
 }
 
 func TestPhasesSumToTheDurationOfTheSave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		trace := Start(time.Now())
+		trace := Start(time.Now(), false)
 		runAfter(2, trace.RecordOpen)
 		trace.RecordLookups(time.Millisecond)
 		trace.RecordWrite(maxSmallFileSize)
@@ -61,7 +61,7 @@ func TestPhasesSumToTheDurationOfTheSave(t *testing.T) {
 
 func TestWorkBeforeTheSyncIsNotCountedTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		trace := Start(time.Now())
+		trace := Start(time.Now(), false)
 		trace.RecordSubmission()
 		runAfter(1, trace.RecordOpen)
 		runAfter(4000, trace.RecordUploadEnd)

@@ -73,7 +73,7 @@ func (file *File) submitCreate(session *router.Session, created *creation, creat
 	first, timestamp := file.addCommitLocked(session), writebuffer.EncodeTime(createTime)
 	created.file, created.owner, first.create, first.isAtomic = file, first, created, true
 	first.batch.SetAttributes(&metapb.AttributeChange{AccessTime: timestamp, ModifyTime: timestamp, ChangeTime: timestamp})
-	file.awaitsFirstSave, file.trace = true, savetrace.Start(createTime)
+	file.awaitsFirstSave, file.trace = true, savetrace.Start(createTime, !created.mayPrecedeCommit)
 	file.chargeLocked(first, file.table.commitOverhead)
 	file.startSyncLocked()
 }

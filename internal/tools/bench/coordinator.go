@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -189,6 +190,7 @@ func (c *coordinator) runSuccessiveProcesses(ctx context.Context, slot *processS
 		if isLast {
 			departure = c.window.End
 		}
+		c.excludeWarmupSaves(ctx, mount, departure)
 		if sleepUntil(ctx, departure) {
 			c.addFailure(slot.getRegion(), checkHeldLocks(slot.observer, assigned))
 		}
@@ -253,6 +255,30 @@ func (c *coordinator) addMountCounters(ctx context.Context, mount *mountProcess)
 		result.MaxMountCounters.keepMaximum(counters)
 	})
 	return err
+}
+
+// excludeWarmupSaves waits until the warm-up or the mount's life ends, and subtracts its counters of saves from the result. mount may be nil.
+func (c *coordinator) excludeWarmupSaves(ctx context.Context, mount *mountProcess, departure time.Time) {
+	warmupEnd := c.window.RunStart.Add(c.config.Warmup)
+	if mount == nil || !time.Now().Before(warmupEnd) {
+		return
+	}
+	// The mounts are scraped at different times, so that this delays no measured request.
+	scrapeTime := warmupEnd.Add(-rand.N(c.config.Warmup/4 + 1))
+	if !sleepUntil(ctx, slices.MinFunc([]time.Time{scrapeTime, departure}, time.Time.Compare)) {
+		return
+	}
+	counters, err := mount.ScrapeCounters(context.WithoutCancel(ctx))
+	if err != nil {
+		slog.Warn("the phases of a mount's saves include the warm-up", "mount", mount.path, "error", err)
+	}
+	c.updateResult(func(result *Result) {
+		for name, value := range counters {
+			if strings.HasPrefix(name, "kivo_client_save") {
+				result.MountCounters[name] -= value
+			}
+		}
+	})
 }
 
 func (c *coordinator) updateResult(change func(*Result)) {

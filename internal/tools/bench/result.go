@@ -73,7 +73,7 @@ type Result struct {
 	WrittenByteCount int64 `json:"written_bytes"`
 	// NodeCounters holds the growth of the nodes' metrics during the measurement.
 	NodeCounters Counters `json:"node_counters,omitempty"`
-	// MountCounters and MaxMountCounters cover the whole life of the mounts that the run started.
+	// MountCounters and MaxMountCounters cover the whole life of the mounts that the run started. The saves of MountCounters exclude the warm-up.
 	MountCounters    Counters `json:"mount_counters,omitempty"`
 	MaxMountCounters Counters `json:"max_mount_counters,omitempty"`
 	DepartureCount   int      `json:"departure_count"`
