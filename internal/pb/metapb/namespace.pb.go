@@ -1135,7 +1135,8 @@ type Write struct {
 	Fence *WriteFence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	// For a mark: the directory and name of the inode's accepted create, which may not have applied. If the shard lacks the inode,
 	// the file that has continued that name is marked instead. The Write fails with EEXIST, and returns the inode, if the name holds
-	// anything else, and with ENOENT if it is absent. The shard then records the name as lost. Needs cluster version 4.
+	// anything else, and with ENOENT if it is absent. The shard then records the name as lost. It fails with EIDRM if the inode is known
+	// to have been deleted. A Write that has only this field and the inode deletes that record. Needs cluster version 4.
 	LostCreate    *Create `protobuf:"bytes,16,opt,name=lost_create,json=lostCreate,proto3" json:"lost_create,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1553,9 +1554,11 @@ type Create struct {
 	ContinuesName bool `protobuf:"varint,11,opt,name=continues_name,json=continuesName,proto3" json:"continues_name,omitempty"`
 	// The open has O_TRUNC. A create with none of is_exclusive, continues_name and this, as one of version 3, takes the mark of a lost name.
 	IsTruncating bool `protobuf:"varint,12,opt,name=is_truncating,json=isTruncating,proto3" json:"is_truncating,omitempty"`
-	// The create repeats a lost one, whose lease had the token of Write.fence. It fails with ECANCELED if a name has been removed
-	// from the directory since that lease was granted, because that may have been this name. Needs cluster version 4.
+	// The create repeats a lost one, whose lease had the token of Write.fence. It fails with EIDRM if the name has been removed
+	// since that lease was granted, and with ECANCELED if the shard cannot tell. Needs cluster version 4.
 	IsRestoration bool `protobuf:"varint,13,opt,name=is_restoration,json=isRestoration,proto3" json:"is_restoration,omitempty"`
+	// For a restoration: the session of the lost create.
+	LostSession   uint64 `protobuf:"fixed64,14,opt,name=lost_session,json=lostSession,proto3" json:"lost_session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1679,6 +1682,13 @@ func (x *Create) GetIsRestoration() bool {
 		return x.IsRestoration
 	}
 	return false
+}
+
+func (x *Create) GetLostSession() uint64 {
+	if x != nil {
+		return x.LostSession
+	}
+	return 0
 }
 
 // Caller is the unprivileged user of an operation. Apply fails the operation
@@ -4723,7 +4733,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
 	"is_erasing\x18\x03 \x01(\bR\tisErasing\x12\x1d\n" +
 	"\n" +
-	"keeps_size\x18\x04 \x01(\bR\tkeepsSize\"\x89\x03\n" +
+	"keeps_size\x18\x04 \x01(\bR\tkeepsSize\"\xac\x03\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -4738,7 +4748,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	" \x01(\v2\x11.kivo.meta.CallerR\x06caller\x12%\n" +
 	"\x0econtinues_name\x18\v \x01(\bR\rcontinuesName\x12#\n" +
 	"\ris_truncating\x18\f \x01(\bR\fisTruncating\x12%\n" +
-	"\x0eis_restoration\x18\r \x01(\bR\risRestoration\"[\n" +
+	"\x0eis_restoration\x18\r \x01(\bR\risRestoration\x12!\n" +
+	"\flost_session\x18\x0e \x01(\x06R\vlostSession\"[\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12'\n" +

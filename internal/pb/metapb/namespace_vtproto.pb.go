@@ -448,6 +448,7 @@ func (m *Create) CloneVT() *Create {
 	r.ContinuesName = m.ContinuesName
 	r.IsTruncating = m.IsTruncating
 	r.IsRestoration = m.IsRestoration
+	r.LostSession = m.LostSession
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2683,6 +2684,12 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostSession != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostSession))
+		i--
+		dAtA[i] = 0x71
 	}
 	if m.IsRestoration {
 		i--
@@ -6150,6 +6157,9 @@ func (m *Create) SizeVT() (n int) {
 	}
 	if m.IsRestoration {
 		n += 2
+	}
+	if m.LostSession != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10363,6 +10373,16 @@ func (m *Create) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRestoration = bool(v != 0)
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostSession", wireType)
+			}
+			m.LostSession = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
