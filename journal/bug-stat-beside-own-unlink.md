@@ -1,20 +1,16 @@
-# A stat finds a name that its own mount is unlinking
+# A stat found a name that its own mount was unlinking
 
-**Open, and not traced.** One of three runs on `c88c924` violated the check `names` once: `kivo verify --seed 32 --duration 4m --max-extension 1m`, with two mounts per region.
-No fault was active. A wiped node in europe had returned 2 s earlier, and a snapshot was deleted at 53 ms. The name was in `names/idle`, which is rarely written.
-
-| Mount | Call | Start, ms | End, ms | Result |
-|---|---|---|---|---|
-| west-1 | `unlink` | 0 | 166 | success |
-| west-0 | `rename` onto the name, with `RENAME_NOREPLACE` | 53 | 2,046 | `EEXIST` |
-| east-0 | `unlink` | 99 | 148 | `ENOENT` |
-| west-1 | `lstat` | 128 | 190 | a file |
-| west-1 | `lstat` | **157** | 214 | **a file** |
-| west-0 | `lstat` | 162 | 194 | `ENOENT` |
-
-The second `lstat` began after east had seen the name absent, and before the `unlink` returned. So the calls have no single order, although nothing was stale after a return.
-
-**Inferred cause.** The kernel still had a timeout for the entry, so it sent only `GETATTR`. `nameCache.revokeEntry` treats a mount's own recall specially, because the `unlink` holds the directory's lock.
-
-**Tried.** A thread unlinks in west, and another waits for `ENOENT` in east and then calls `lstat` in west. In a busy directory, 66 such calls overlapped the `unlink`, and 77 on version 3; all gave `ENOENT`.
-In quiet directories, whose entries have timeouts, the `unlink` always returned first. The next attempt should delay its reply there. Whether version 3 has the bug is unknown.
+- Found by: `kivo verify --seed 32 --duration 4m --max-extension 1m`, once in 4.6 million operations, with no fault active.
+- Symptom: west's `unlink` ran from 0 to 166 ms. East got `ENOENT` by 148 ms, and an `lstat` on the unlinking mount that began at 157 ms found the file.
+- Cause: other regions wait until a mount has acknowledged the recall of its own change. The mount did so once the daemon had the result,
+  and counted on the reply to expire the kernel's entry. But the caller does that when it wakes, in `fuse_unlink`. Until then other threads find the entry.
+- Missing invariant: a recall is acknowledged only when the kernel serves the name no longer, whoever expires it.
+- Fix: the record of the timeout stays, with the thread that ends it. The recall waits until that thread has slept or run, or the timeout has expired.
+  A notification would prove the same, but it waits for the directory's lock, which the next `unlink` of `rm -r` holds for a round trip.
+- Same kind, by reading: another thread's late revalidation could restart the timeout of a rename's source after the kernel's retry had ended it.
+  The refusal now waits for such threads.
+- Tests: `mount/stalled_remover_keeps_name` failed in 5 or 6 of its 6 rounds before the fix, and in 6 on `d137f2c`, so the release has the bug.
+  `TestOwnRecallWaitsUntilItsCallerHasRun`, `TestRenameWaitsForRevalidationThatWouldUndoItsRetry`. That the recorded run had this cause is inferred from its times.
+- Wrong guess: that other regions do not wait for a mount's own recall, so that every `unlink` of a cached name needs the retry that a rename gets.
+  `exemption.go` exempts only the mount's own calls. A probe without a starved caller made 143 overlapping calls and found nothing.
+- Cost (reasoned): one read of `/proc` per mutation of a name that has a timeout. For a hidden caller, other mounts wait 0.1 s for that name, which is an assumed bound.

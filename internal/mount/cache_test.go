@@ -254,13 +254,45 @@ func TestOwnRecallCompletesWithItsCall(t *testing.T) {
 		unlink := fixture.newReply()
 		fixture.names.beginMutation(unlink, testName)
 		time.AfterFunc(time.Millisecond, func() {
-			fixture.names.forgetEntry(testName)
+			fixture.names.endEntry(unlink, testName)
 			fixture.finishReply(unlink)
 		})
 		start := time.Now()
 		fixture.Invalidate(client.Invalidation{Names: []client.Name{testName}, IsOwn: true})
 		assert.Equal(t, time.Millisecond, time.Since(start))
 		assert.Empty(t, fixture.kernel.takeNotifications())
+	})
+}
+
+func TestOwnRecallWaitsUntilItsCallerHasRun(t *testing.T) {
+	for stallTime, expected := range map[time.Duration]time.Duration{300 * time.Millisecond: 300 * time.Millisecond, time.Minute: maxKernelTimeout + replyProcessingTimeout} {
+		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+			fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+			unlink, start := fixture.newReply(), time.Now()
+			fixture.readScheduling = func(uint32) threadinfo.SchedulingState {
+				return threadinfo.SchedulingState{IsRunnable: time.Since(start) < stallTime}
+			}
+			fixture.names.beginMutation(unlink, testName)
+			fixture.names.endEntry(unlink, testName)
+			fixture.finishReply(unlink)
+			fixture.Invalidate(client.Invalidation{Names: []client.Name{testName}, IsOwn: true})
+			assert.InDelta(t, expected, time.Since(start), float64(2*time.Millisecond))
+			assert.Empty(t, fixture.kernel.takeNotifications())
+		})
+	}
+}
+
+func TestRenameWaitsForRevalidationThatWouldUndoItsRetry(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		const stallTime = 300 * time.Millisecond
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		start := time.Now()
+		fixture.readScheduling = func(threadID uint32) threadinfo.SchedulingState {
+			return threadinfo.SchedulingState{IsRunnable: threadID == 1 && time.Since(start) < stallTime}
+		}
+		_, needsRetry := fixture.names.prepareRename(2, []client.Name{testName})
+		assert.True(t, needsRetry)
+		assert.GreaterOrEqual(t, time.Since(start), stallTime)
 	})
 }
 
@@ -293,7 +325,7 @@ func TestRenameIsNotRefusedTwice(t *testing.T) {
 			require.True(t, isRefused(threadID))
 			// Another thread renames the source, and it is created again.
 			require.False(t, isRefused(2))
-			fixture.names.forgetEntry(testName)
+			fixture.names.endEntry(&reply{threadID: 2}, testName)
 			fixture.names.endRefusal(2, []client.Name{testName})
 			assert.False(t, isRefused(threadID))
 		})

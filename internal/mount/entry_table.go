@@ -13,6 +13,9 @@ type entryGrant struct {
 	isAbsent bool
 	// anonymousTime is the last grant to a thread that has no [pendingReply].
 	anonymousTime time.Time
+	// isEnding is set if the thread endingThreadID ends the timeout, when it processes the reply to its mutation.
+	isEnding       bool
+	endingThreadID uint32
 }
 
 // entryTable records the timeouts of names, and decides which names may get one. It has no I/O, clock or lock.
@@ -54,6 +57,7 @@ func (table *entryTable) noteReply(name client.Name, entry *client.Entry, now ti
 func (table *entryTable) addGrant(reply *reply, name client.Name, isAbsent bool, timeout time.Duration, now time.Time) {
 	granted, isGranted := table.grants[name]
 	granted.extend(now, timeout)
+	granted.isEnding = false
 	granted.isAbsent = isAbsent && (granted.isAbsent || !isGranted)
 	if reply.threadID == 0 {
 		granted.anonymousTime = now
@@ -66,15 +70,24 @@ func (table *entryTable) addGrant(reply *reply, name client.Name, isAbsent bool,
 func (table *entryTable) restartGrant(name client.Name, now time.Time) {
 	entry := table.grants[name]
 	entry.extend(now, maxKernelTimeout)
-	entry.anonymousTime = now
+	entry.anonymousTime, entry.isEnding = now, false
 	table.grants[name] = entry
+}
+
+// endGrant notes that the reply to a successful mutation by threadID expires name.
+func (table *entryTable) endGrant(name client.Name, threadID uint32) {
+	if entry, isGranted := table.grants[name]; isGranted {
+		entry.isEnding, entry.endingThreadID, entry.isAbsent = true, threadID, false
+		table.grants[name] = entry
+	}
 }
 
 // getLastExpiry returns the zero time if none of names has a timeout.
 func (table *entryTable) getLastExpiry(names []client.Name, now time.Time) (expiry time.Time) {
 	for _, name := range names {
-		if entryExpiry := table.grants[name].expiry; entryExpiry.After(now) && entryExpiry.After(expiry) {
-			expiry = entryExpiry
+		// The caller holds the lock of the directory, so the thread of an earlier mutation has finished.
+		if entry := table.grants[name]; !entry.isEnding && entry.expiry.After(now) && entry.expiry.After(expiry) {
+			expiry = entry.expiry
 		}
 	}
 	return expiry

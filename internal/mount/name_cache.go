@@ -71,12 +71,19 @@ func (cache *nameCache) endMutation(reply *reply) {
 // prepareRename returns the time until which a rename must wait, unless it must fail with ESTALE; see [renameRetries].
 func (cache *nameCache) prepareRename(threadID uint32, names []client.Name) (expiry time.Time, needsRetry bool) {
 	cache.mu.Lock()
-	defer cache.mu.Unlock()
 	now := time.Now()
-	if expiry = cache.entries.getLastExpiry(names, now); !expiry.IsZero() && cache.entries.renames.refuse(threadID, names, now) {
-		return time.Time{}, true
+	expiry = cache.entries.getLastExpiry(names, now)
+	needsRetry = !expiry.IsZero() && cache.entries.renames.refuse(threadID, names, now)
+	cache.mu.Unlock()
+	if !needsRetry {
+		return expiry, false
 	}
-	return expiry, false
+	// Another thread's revalidation holds no lock, so it could start its timeout after the retry has ended it.
+	for _, name := range names {
+		entry, _, _ := cache.getEntry(name)
+		cache.waitForPendingReplies(name, &entry.grant)
+	}
+	return time.Time{}, true
 }
 
 // endRefusal follows a rename that prepareRename has let pass.
@@ -100,11 +107,11 @@ func (cache *nameCache) expectInheritedRetries() {
 	cache.entries.renames.inheritedDeadline = time.Now().Add(renameRetryTimeout)
 }
 
-// forgetEntry records that the reply to a successful mutation expires the name in the kernel.
-func (cache *nameCache) forgetEntry(name client.Name) {
+// endEntry records that reply, to a successful mutation, expires the name in the kernel.
+func (cache *nameCache) endEntry(reply *reply, name client.Name) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	delete(cache.entries.grants, name)
+	cache.entries.endGrant(name, reply.threadID)
 }
 
 // revokeEntries works on directories in parallel, so that a locked one does not delay the others.
@@ -140,10 +147,15 @@ func (cache *nameCache) revokeEntries(names []client.Name, isOwn bool) {
 // blocked is nil, or ends an earlier notification that still waits for that lock. The result is the same for the next name.
 func (cache *nameCache) revokeEntry(name client.Name, isOwn bool, blocked <-chan struct{}) <-chan struct{} {
 	entry, answered, isGranted := cache.getEntry(name)
-	if isGranted && isOwn && answered != nil {
+	if isGranted && (isOwn || entry.isEnding) && answered != nil {
 		// The reply to the mutation usually expires the name.
 		wait.UntilClosed(answered, time.Until(entry.expiry))
 		entry, _, isGranted = cache.getEntry(name)
+	}
+	if entry.isEnding {
+		cache.waitForEndingThread(entry)
+		cache.removeEntry(name, entry)
+		return blocked
 	}
 	// A second notification would only take another thread of the supervisor.
 	if !isGranted || blocked != nil && !wait.UntilClosed(blocked, time.Until(entry.expiry)) {
@@ -180,6 +192,20 @@ func (cache *nameCache) revokeEntry(name client.Name, isOwn bool, blocked <-chan
 		cache.entries.suspendTimeouts(name.Directory, time.Now().Add(blockedQuietTime))
 	}
 	return notified
+}
+
+// waitForEndingThread returns when the thread has processed the reply to its mutation, or the timeout has expired.
+// Until then, other threads still find the old entry. A notification would wait for the next mutation in the directory as well.
+func (cache *nameCache) waitForEndingThread(entry entryGrant) {
+	isPending := func() bool { return time.Now().Before(entry.expiry) }
+	if !isPending() {
+		return
+	}
+	if first := cache.readScheduling(entry.endingThreadID); entry.endingThreadID == 0 || first.IsHidden {
+		time.Sleep(min(replyProcessingTimeout, time.Until(entry.expiry)))
+	} else {
+		cache.waitWhileRunnable(entry.endingThreadID, first, isPending)
+	}
 }
 
 // waitForEntryReplies returns when no reply can start the timeout of name any more.

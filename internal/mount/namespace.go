@@ -92,7 +92,7 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 	if err := change(handler.getInode(header.NodeId)); err != nil {
 		return getStatus(err)
 	}
-	handler.cache.names.forgetEntry(key)
+	handler.cache.names.endEntry(&handler.reply, key)
 	handler.names.RemoveName(key)
 	return fuse.OK
 }

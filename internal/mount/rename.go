@@ -63,7 +63,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		moveTarget(source)
 	}
 	for _, name := range [...]client.Name{source, target} {
-		handler.cache.names.forgetEntry(name)
+		handler.cache.names.endEntry(&handler.reply, name)
 		handler.names.RemoveName(name)
 	}
 	if !handler.tree.HasPosition(sourceInode) {
