@@ -54,6 +54,10 @@ One guarantee went with the history ID. After `trust-disk` on old copies, nodes 
 could not read an acknowledged save in 4 of 4 runs (`operator/wiped_node_accepts_discarded_history --keep-added-nodes`); that it reached them is inferred.
 Running mounts read it, and so does a new client once those nodes stop.
 
+It is listed as a limit, and was not fixed. It takes rolled-back disks in two regions and an operator's override. The two sets of nodes are then disjoint majorities
+of different configurations, each with complete state, and the trusted nodes do not know that the added ones exist. The history ID helped only because the operator
+also edited each configuration file. A message that stops the added nodes would help only while they can reach a trusted one (reasoned, not built).
+
 ## What is left
 
 - A changed directory is listed in full, so one change in a directory of 10 million entries reads them all.
