@@ -1015,6 +1015,7 @@ type Request struct {
 	//	*Request_Revalidate
 	//	*Request_GetUsage
 	//	*Request_AcquireWriteLease
+	//	*Request_WatchDirectory
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1194,6 +1195,15 @@ func (x *Request) GetAcquireWriteLease() *AcquireWriteLease {
 	return nil
 }
 
+func (x *Request) GetWatchDirectory() *WatchDirectory {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_WatchDirectory); ok {
+			return x.WatchDirectory
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -1234,6 +1244,10 @@ type Request_AcquireWriteLease struct {
 	AcquireWriteLease *AcquireWriteLease `protobuf:"bytes,15,opt,name=acquire_write_lease,json=acquireWriteLease,proto3,oneof"`
 }
 
+type Request_WatchDirectory struct {
+	WatchDirectory *WatchDirectory `protobuf:"bytes,70,opt,name=watch_directory,json=watchDirectory,proto3,oneof"`
+}
+
 func (*Request_Operation) isRequest_Kind() {}
 
 func (*Request_Lookup) isRequest_Kind() {}
@@ -1251,6 +1265,8 @@ func (*Request_Revalidate) isRequest_Kind() {}
 func (*Request_GetUsage) isRequest_Kind() {}
 
 func (*Request_AcquireWriteLease) isRequest_Kind() {}
+
+func (*Request_WatchDirectory) isRequest_Kind() {}
 
 // Operation runs exactly once, however often and to whichever replica it is sent.
 type Operation struct {
@@ -1987,6 +2003,8 @@ type Response struct {
 	TenantRow *TenantRow `protobuf:"bytes,50,opt,name=tenant_row,json=tenantRow,proto3" json:"tenant_row,omitempty"`
 	// After a Write of a file that has a quota.
 	Allowance *WriteAllowance `protobuf:"bytes,51,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// After WatchDirectory.
+	ChangePage *ChangePage `protobuf:"bytes,70,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
 	// After a Write, for metrics: the times from its arrival to its first proposal, from then until it last applied,
 	// and from then to this response.
 	QueueMicroseconds   uint64 `protobuf:"varint,60,opt,name=queue_microseconds,json=queueMicroseconds,proto3" json:"queue_microseconds,omitempty"`
@@ -2157,6 +2175,13 @@ func (x *Response) GetTenantRow() *TenantRow {
 func (x *Response) GetAllowance() *WriteAllowance {
 	if x != nil {
 		return x.Allowance
+	}
+	return nil
+}
+
+func (x *Response) GetChangePage() *ChangePage {
+	if x != nil {
+		return x.ChangePage
 	}
 	return nil
 }
@@ -2360,7 +2385,7 @@ var File_internal_pb_metapb_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\xc8\x02\n" +
+	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a\x1einternal/pb/metapb/watch.proto\x1a$internal/pb/metapb/write_lease.proto\"\xc8\x02\n" +
 	"\vClientFrame\x12/\n" +
 	"\x06attach\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x06attach\x12.\n" +
 	"\brequests\x18\x02 \x03(\v2\x12.kivo.meta.RequestR\brequests\x12=\n" +
@@ -2431,7 +2456,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInvalidation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x12!\n" +
-	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xdd\x06\n" +
+	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xa3\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
@@ -2455,7 +2480,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	" \x01(\v2\x15.kivo.meta.RevalidateH\x00R\n" +
 	"revalidate\x122\n" +
 	"\tget_usage\x18\v \x01(\v2\x13.kivo.meta.GetUsageH\x00R\bgetUsage\x12N\n" +
-	"\x13acquire_write_lease\x18\x0f \x01(\v2\x1c.kivo.meta.AcquireWriteLeaseH\x00R\x11acquireWriteLeaseB\x06\n" +
+	"\x13acquire_write_lease\x18\x0f \x01(\v2\x1c.kivo.meta.AcquireWriteLeaseH\x00R\x11acquireWriteLease\x12D\n" +
+	"\x0fwatch_directory\x18F \x01(\v2\x19.kivo.meta.WatchDirectoryH\x00R\x0ewatchDirectoryB\x06\n" +
 	"\x04kind\"\xc2\x02\n" +
 	"\tOperation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
@@ -2510,7 +2536,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xc9\a\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\x81\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -2534,7 +2560,9 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\x123\n" +
 	"\n" +
 	"tenant_row\x182 \x01(\v2\x14.kivo.meta.TenantRowR\ttenantRow\x127\n" +
-	"\tallowance\x183 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowance\x12-\n" +
+	"\tallowance\x183 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowance\x126\n" +
+	"\vchange_page\x18F \x01(\v2\x15.kivo.meta.ChangePageR\n" +
+	"changePage\x12-\n" +
 	"\x12queue_microseconds\x18< \x01(\x04R\x11queueMicroseconds\x12/\n" +
 	"\x13commit_microseconds\x18= \x01(\x04R\x12commitMicroseconds\x121\n" +
 	"\x14release_microseconds\x18> \x01(\x04R\x13releaseMicroseconds\x12$\n" +
@@ -2614,16 +2642,18 @@ var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(*WriteLease)(nil),         // 31: kivo.meta.WriteLease
 	(*Attributes)(nil),         // 32: kivo.meta.Attributes
 	(*AcquireWriteLease)(nil),  // 33: kivo.meta.AcquireWriteLease
-	(*NamespaceOperation)(nil), // 34: kivo.meta.NamespaceOperation
-	(*LockOperation)(nil),      // 35: kivo.meta.LockOperation
-	(*NamespaceResult)(nil),    // 36: kivo.meta.NamespaceResult
-	(*LockResult)(nil),         // 37: kivo.meta.LockResult
-	(*Xattr)(nil),              // 38: kivo.meta.Xattr
-	(*Usage)(nil),              // 39: kivo.meta.Usage
-	(*TenantRow)(nil),          // 40: kivo.meta.TenantRow
-	(*WriteAllowance)(nil),     // 41: kivo.meta.WriteAllowance
-	(*DirectoryEntry)(nil),     // 42: kivo.meta.DirectoryEntry
-	(*Extent)(nil),             // 43: kivo.meta.Extent
+	(*WatchDirectory)(nil),     // 34: kivo.meta.WatchDirectory
+	(*NamespaceOperation)(nil), // 35: kivo.meta.NamespaceOperation
+	(*LockOperation)(nil),      // 36: kivo.meta.LockOperation
+	(*NamespaceResult)(nil),    // 37: kivo.meta.NamespaceResult
+	(*LockResult)(nil),         // 38: kivo.meta.LockResult
+	(*Xattr)(nil),              // 39: kivo.meta.Xattr
+	(*Usage)(nil),              // 40: kivo.meta.Usage
+	(*TenantRow)(nil),          // 41: kivo.meta.TenantRow
+	(*WriteAllowance)(nil),     // 42: kivo.meta.WriteAllowance
+	(*ChangePage)(nil),         // 43: kivo.meta.ChangePage
+	(*DirectoryEntry)(nil),     // 44: kivo.meta.DirectoryEntry
+	(*Extent)(nil),             // 45: kivo.meta.Extent
 }
 var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	6,  // 0: kivo.meta.ClientFrame.attach:type_name -> kivo.meta.SessionToken
@@ -2653,32 +2683,34 @@ var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	23, // 24: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
 	22, // 25: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
 	33, // 26: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
-	34, // 27: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
-	35, // 28: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
-	36, // 29: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
-	37, // 30: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
-	26, // 31: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
-	24, // 32: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
-	0,  // 33: kivo.meta.Response.status:type_name -> kivo.meta.Status
-	26, // 34: kivo.meta.Response.names:type_name -> kivo.meta.NameState
-	27, // 35: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
-	16, // 36: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
-	38, // 37: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
-	39, // 38: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
-	31, // 39: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
-	8,  // 40: kivo.meta.Response.position:type_name -> kivo.meta.ShardPosition
-	40, // 41: kivo.meta.Response.tenant_row:type_name -> kivo.meta.TenantRow
-	41, // 42: kivo.meta.Response.allowance:type_name -> kivo.meta.WriteAllowance
-	42, // 43: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
-	32, // 44: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
-	43, // 45: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
-	1,  // 46: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
-	2,  // 47: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
-	47, // [47:48] is the sub-list for method output_type
-	46, // [46:47] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	34, // 27: kivo.meta.Request.watch_directory:type_name -> kivo.meta.WatchDirectory
+	35, // 28: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
+	36, // 29: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
+	37, // 30: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
+	38, // 31: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
+	26, // 32: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
+	24, // 33: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
+	0,  // 34: kivo.meta.Response.status:type_name -> kivo.meta.Status
+	26, // 35: kivo.meta.Response.names:type_name -> kivo.meta.NameState
+	27, // 36: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
+	16, // 37: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
+	39, // 38: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
+	40, // 39: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
+	31, // 40: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
+	8,  // 41: kivo.meta.Response.position:type_name -> kivo.meta.ShardPosition
+	41, // 42: kivo.meta.Response.tenant_row:type_name -> kivo.meta.TenantRow
+	42, // 43: kivo.meta.Response.allowance:type_name -> kivo.meta.WriteAllowance
+	43, // 44: kivo.meta.Response.change_page:type_name -> kivo.meta.ChangePage
+	44, // 45: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
+	32, // 46: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
+	45, // 47: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
+	1,  // 48: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
+	2,  // 49: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
+	49, // [49:50] is the sub-list for method output_type
+	48, // [48:49] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_metadata_proto_init() }
@@ -2689,6 +2721,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 	file_internal_pb_metapb_lock_proto_init()
 	file_internal_pb_metapb_namespace_proto_init()
 	file_internal_pb_metapb_tenant_proto_init()
+	file_internal_pb_metapb_watch_proto_init()
 	file_internal_pb_metapb_write_lease_proto_init()
 	file_internal_pb_metapb_metadata_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_pb_metapb_metadata_proto_msgTypes[2].OneofWrappers = []any{
@@ -2710,6 +2743,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 		(*Request_Revalidate)(nil),
 		(*Request_GetUsage)(nil),
 		(*Request_AcquireWriteLease)(nil),
+		(*Request_WatchDirectory)(nil),
 	}
 	file_internal_pb_metapb_metadata_proto_msgTypes[14].OneofWrappers = []any{
 		(*Operation_Namespace)(nil),

@@ -483,6 +483,15 @@ func (m *Request_AcquireWriteLease) CloneVT() isRequest_Kind {
 	return r
 }
 
+func (m *Request_WatchDirectory) CloneVT() isRequest_Kind {
+	if m == nil {
+		return (*Request_WatchDirectory)(nil)
+	}
+	r := new(Request_WatchDirectory)
+	r.WatchDirectory = m.WatchDirectory.CloneVT()
+	return r
+}
+
 func (m *Operation) CloneVT() *Operation {
 	if m == nil {
 		return (*Operation)(nil)
@@ -737,6 +746,7 @@ func (m *Response) CloneVT() *Response {
 	r.Position = m.Position.CloneVT()
 	r.TenantRow = m.TenantRow.CloneVT()
 	r.Allowance = m.Allowance.CloneVT()
+	r.ChangePage = m.ChangePage.CloneVT()
 	r.QueueMicroseconds = m.QueueMicroseconds
 	r.CommitMicroseconds = m.CommitMicroseconds
 	r.ReleaseMicroseconds = m.ReleaseMicroseconds
@@ -2028,6 +2038,33 @@ func (m *Request_AcquireWriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_WatchDirectory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_WatchDirectory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WatchDirectory != nil {
+		size, err := m.WatchDirectory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Operation) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2682,6 +2719,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangePage != nil {
+		size, err := m.ChangePage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.IsNameShared {
 		i--
@@ -3588,6 +3637,20 @@ func (m *Request_AcquireWriteLease) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_WatchDirectory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WatchDirectory != nil {
+		l = m.WatchDirectory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Operation) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3918,6 +3981,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IsNameShared {
 		n += 3
+	}
+	if m.ChangePage != nil {
+		l = m.ChangePage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6513,6 +6580,47 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchDirectory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Request_WatchDirectory); ok {
+				if err := oneof.WatchDirectory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &WatchDirectory{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Request_WatchDirectory{WatchDirectory: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8551,6 +8659,42 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsNameShared = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangePage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ChangePage == nil {
+				m.ChangePage = &ChangePage{}
+			}
+			if err := m.ChangePage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
