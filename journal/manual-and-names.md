@@ -35,5 +35,5 @@ types and replace the mutex by an explicit order of events. That changes behavio
 Words with several meanings got one each. In the mount, *retention* became `inodeReference` and `notificationGracePeriod`, so the word now means only a region's lease.
 The types called *pin* and *history* were qualified. A distinct type for the kernel's node IDs was not introduced: `client.Inode` still holds both those and inode numbers.
 
-The rules that only old log entries need are in `namespace/legacy_rules.go`. `bindExistingFile` is not among them, because current clients still send creates
-without `O_EXCL`. `SyncDirectory` stays too: it is no longer empty, since it commits [accepted creates](accepted-creates.md).
+The rules that only old log entries need are in `namespace/legacy_rules.go`.
+`SyncDirectory` was to be deleted, but stays: it is no longer empty, since it commits [accepted creates](accepted-creates.md).

@@ -1,7 +1,6 @@
 package posix
 
 import (
-	"cmp"
 	"slices"
 	"syscall"
 
@@ -46,10 +45,4 @@ func IsExempt(caller *metapb.Caller, inode uint64) bool {
 // caller and directory may be nil.
 func RequiresOwnership(caller *metapb.Caller, directory *metapb.Attributes) bool {
 	return caller != nil && directory.GetMode()&syscall.S_ISVTX != 0 && caller.Uid != directory.Uid
-}
-
-// MayBind reports whether the user of create may open file with create.Access.
-func MayBind(create *metapb.Create, file *metapb.Attributes) bool {
-	isGroupMember := create.Gid == file.Gid || slices.Contains(create.Groups, file.Gid)
-	return create.Uid == 0 || HasAccess(file, create.Uid, isGroupMember, cmp.Or(create.Access, AccessWrite))
 }

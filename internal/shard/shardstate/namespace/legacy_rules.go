@@ -1,10 +1,12 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -56,4 +58,32 @@ func (s *stage) checkWriters(file *inodeRecord) syscall.Errno {
 // The create is then ordered before that rename, which has replaced the file. Current clients never set IsNameAbsent.
 func isReplacedByRename(create *metapb.Create, entry *metapb.DirectoryEntry) bool {
 	return entry.Origin == metapb.EntryOrigin_ENTRY_ORIGIN_REPLACE && create.IsNameAbsent && !create.IsExclusive
+}
+
+// bindExistingFile opens the file that took the name first, as open without O_EXCL would.
+// A Write with a fence is never bound, because its lease does not cover that file. So current clients always get EEXIST.
+func (m *mutation) bindExistingFile(write *metapb.Write, entry *metapb.DirectoryEntry) (*inodeRecord, syscall.Errno) {
+	create := write.Create
+	switch {
+	case create.IsExclusive || write.Fence != nil:
+		return nil, syscall.EEXIST
+	case posix.IsDirectory(entry.Type):
+		return nil, syscall.EISDIR
+	case entry.Type != syscall.S_IFREG || !m.isLocal(volume.InodeID(entry.Inode)):
+		return nil, syscall.EEXIST
+	}
+	file := loadInode(m.store, volume.InodeID(entry.Inode))
+	if file == nil {
+		panicCorrupt("entry %q of directory %d names the missing inode %d", entry.Name, create.Directory, entry.Inode)
+	}
+	if !mayBind(create, file.Attributes) {
+		return nil, syscall.EACCES
+	}
+	return file, 0
+}
+
+// mayBind reports whether the user of create may open file with create.Access.
+func mayBind(create *metapb.Create, file *metapb.Attributes) bool {
+	isGroupMember := create.Gid == file.Gid || slices.Contains(create.Groups, file.Gid)
+	return create.Uid == 0 || posix.HasAccess(file, create.Uid, isGroupMember, cmp.Or(create.Access, posix.AccessWrite))
 }

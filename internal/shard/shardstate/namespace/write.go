@@ -240,28 +240,6 @@ func getCreateOrigin(create *metapb.Create) metapb.EntryOrigin {
 	return metapb.EntryOrigin_ENTRY_ORIGIN_CREATE
 }
 
-// bindExistingFile opens the file that took the name first, as open without O_EXCL would.
-// A Write with a fence is never bound, because its lease does not cover that file.
-func (m *mutation) bindExistingFile(write *metapb.Write, entry *metapb.DirectoryEntry) (*inodeRecord, syscall.Errno) {
-	create := write.Create
-	switch {
-	case create.IsExclusive || write.Fence != nil:
-		return nil, syscall.EEXIST
-	case posix.IsDirectory(entry.Type):
-		return nil, syscall.EISDIR
-	case entry.Type != syscall.S_IFREG || !m.isLocal(volume.InodeID(entry.Inode)):
-		return nil, syscall.EEXIST
-	}
-	file := loadInode(m.store, volume.InodeID(entry.Inode))
-	if file == nil {
-		panicCorrupt("entry %q of directory %d names the missing inode %d", entry.Name, create.Directory, entry.Inode)
-	}
-	if !posix.MayBind(create, file.Attributes) {
-		return nil, syscall.EACCES
-	}
-	return file, 0
-}
-
 // checkWriteLocks lets the uploader's chained Writes pass its own upload. No intent can hold the inode meanwhile.
 func (m *mutation) checkWriteLocks(file *inodeRecord, claims []claim) syscall.Errno {
 	// A Write builds on its predecessor, so it must not land on the content that a rollback restored.
