@@ -170,6 +170,8 @@ type InodeClient struct {
 	hasHadSession bool
 	// lockTick is the metacache.Tick of the last lock acquisition. Reads use no older fact without a lease.
 	lockTick atomic.Uint64
+	// watcherCount is the number of open Watchers.
+	watcherCount atomic.Int64
 }
 
 // ClusterID identifies the volume, and so the scope of inode numbers.

@@ -16,9 +16,11 @@ const (
 	triggerApply
 	// triggerRegionLease means that the region lease may have a next step.
 	triggerRegionLease
+	// triggerWatch means that a poll of a directory watch has arrived.
+	triggerWatch
 	triggerTick
 
-	allTriggers = triggerConfirmation | triggerApply | triggerRegionLease | triggerTick
+	allTriggers = triggerConfirmation | triggerApply | triggerRegionLease | triggerWatch | triggerTick
 )
 
 // schedule decides which steps the next Advance runs.
@@ -86,9 +88,11 @@ func (replica *Replica) Advance(now time.Time) {
 	if due&triggerTick != 0 {
 		replica.pruneTables(now)
 		replica.uploadConfirmations.observeTick()
+		replica.watches.observeTick(now)
 	}
 	replica.proposeOrderedReads(now)
 	replica.proposeDueConfirmations(now)
+	replica.watches.runPass(now, replica.answerPolls)
 }
 
 // pruneTables runs once per tick, and keeps the replica's memory bounded.

@@ -116,6 +116,7 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 		replica.migration.countWrite(replica.state, entry)
 		replica.migration.pins.observeChanges(replica.state, replica.store, entry.Changes)
 	}
+	replica.observeWatchedChanges(entry)
 	replica.observeRetention(entry)
 	replica.updateWriteLeases(entry)
 	replica.progress.observeApplied(entry)

@@ -119,6 +119,8 @@ func (replica *Replica) dispatchCall(current *call, now time.Time) {
 		replica.startOperation(current, now)
 	case request.GetAcquireWriteLease() != nil:
 		replica.startWriteLease(current, now)
+	case request.GetWatchDirectory() != nil:
+		replica.startWatch(&read{call: current}, now)
 	case request.GetRevalidate() != nil:
 		replica.startRevalidation(&read{call: current}, now)
 	default:

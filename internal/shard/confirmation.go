@@ -33,7 +33,7 @@ func (replica *Replica) Acknowledge(attachment *Attachment, ids []uint64, now ti
 func (replica *Replica) observeFinishedRecalls() {
 	replica.progress.markChanged()
 	replica.observeUnblockedTransfers()
-	if replica.release.hasWaiters() || len(replica.parked.recalling) > 0 || replica.progress.isUrgent() {
+	if replica.release.hasWaiters() || len(replica.watches.due) > 0 || len(replica.parked.recalling) > 0 || replica.progress.isUrgent() {
 		replica.schedule.add(triggerConfirmation)
 	}
 }

@@ -148,6 +148,12 @@ func (release *releaseTable) getEntryCondition(entry *appliedEntry) lease.Condit
 	return condition
 }
 
+// getUnreleasedCondition returns the confirmations that release every applied entry.
+func (release *releaseTable) getUnreleasedCondition(view logView) lease.Condition {
+	release.prune(view)
+	return release.tracker.CollectAll()
+}
+
 // add reports whether pending is released. If not, a later takeReleased returns it, unless its client has left.
 func (release *releaseTable) add(pending *waiter, view logView) (isReleased bool) {
 	if pending.isAbandoned() {

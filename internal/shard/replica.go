@@ -8,6 +8,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/fairqueue"
 	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate/changelog"
 	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -92,6 +93,7 @@ type Replica struct {
 	revalidations       []*revalidation
 	listingHistories    listingHistories
 	queues              queueListings
+	watches             watchTable
 	// migration is nil unless the replica led at the last round of the ownership policy.
 	migration *migrationPlanner
 	// lastHandoffIndex is the last applied change of a record.
@@ -132,6 +134,8 @@ func (replica *Replica) Restore(state *shardstate.State, store *kv.Cache, applie
 	replica.release.restore(replica.appliedIndex, appliedIndex)
 	replica.state, replica.store, replica.appliedIndex = state, store, appliedIndex
 	replica.queues, replica.listingHistories = queueListings{}, newListingHistories()
+	state.ChangeLog = changelog.New(appliedIndex)
+	replica.watches.restore(replica.release.tracker.CollectAll())
 	replica.refreshResidentRanges()
 	replica.regionLease.restartTimers(now)
 	// The snapshot does not say which keys changed.

@@ -120,6 +120,9 @@ func (replica *Replica) observeResponse(current *call, response *metapb.Response
 		replica.Metrics.shedRequests.Inc()
 		return
 	}
+	if current.GetWatchDirectory() != nil {
+		return // The duration of a long poll is no latency.
+	}
 	now := replica.now
 	duration := now.Sub(current.startTime)
 	kind, inode := describeRequest(current.Request)

@@ -29,6 +29,10 @@ func validateRequest(shard volume.ShardID, request *metapb.Request) error {
 		return validateRevalidate(shard, kind.Revalidate)
 	case *metapb.Request_AcquireWriteLease:
 		return validateWriteLease(shard, kind.AcquireWriteLease)
+	case *metapb.Request_WatchDirectory:
+		// The directory of a shard's files may be in any shard.
+		directory := kind.WatchDirectory.GetDirectory()
+		return validateInode(volume.InodeID(directory).Shard(), directory)
 	case *metapb.Request_GetUsage:
 		return nil
 	default:

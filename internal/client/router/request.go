@@ -43,6 +43,9 @@ type request struct {
 	acceptanceIndex uint64
 }
 
+// isLongPoll reports whether a healthy replica holds the request, whose delay then says nothing about that replica.
+func (request *request) isLongPoll() bool { return request.message.GetWatchDirectory() != nil }
+
 // Send sends a read without blocking, and takes ownership of message. Unless
 // Send fails, callback runs exactly once, under the rules of Listener, and never within Send.
 func (session *Session) Send(message *metapb.Request, callback func(Reply)) error {
@@ -229,7 +232,9 @@ func (session *Session) matchResponseLocked(stream *stream, response *metapb.Res
 		return nil, Reply{}
 	}
 	route := request.route
-	stream.lateResponses.record(request.startTick, session.mu.tick)
+	if !request.isLongPoll() {
+		stream.lateResponses.record(request.startTick, session.mu.tick)
+	}
 	if response.GetStatus() == metapb.Status_STATUS_UNAVAILABLE {
 		request.isInFlight = false
 		route.recordRefusal(session.mu.tick)

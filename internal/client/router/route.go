@@ -59,10 +59,20 @@ func (route *route) recordRefusal(tick uint64) {
 	}
 }
 
+// findOldestRequest returns nil if the replica is expected to hold every unanswered request.
+func (route *route) findOldestRequest() *request {
+	for element := route.requests.Front(); element != nil; element = element.Next() {
+		if oldest := element.Value.(*request); !oldest.isLongPoll() || !oldest.isInFlight {
+			return oldest
+		}
+	}
+	return nil
+}
+
 // isWaiting reports whether a request has been unanswered for a whole tick.
 func (route *route) isWaiting(tick uint64) bool {
-	oldest := route.requests.Front()
-	return oldest != nil && tick-oldest.Value.(*request).startTick > 1
+	oldest := route.findOldestRequest()
+	return oldest != nil && tick-oldest.startTick > 1
 }
 
 // peer is the state of one node within a session.
@@ -91,7 +101,7 @@ func (session *Session) handleTick() {
 	}
 	remoteShardCount := 0
 	for _, route := range session.routes {
-		if route.requests.Len() == 0 {
+		if route.findOldestRequest() == nil {
 			route.resendCount = 0
 		}
 		session.updateRouteLocked(route)

@@ -109,6 +109,8 @@ type Router struct {
 	stopped        chan struct{}
 	// hasSuccessor is set by ExpectSuccessor.
 	hasSuccessor atomic.Bool
+	// refusal is set from the refusal of a new session until one opens.
+	refusal atomic.Pointer[error]
 }
 
 // Open returns once the first session is open. ctx bounds only that wait.
@@ -201,6 +203,7 @@ func (router *Router) reopenSession(ctx context.Context, previous *metapb.Sessio
 	for {
 		session, err := router.openSession(ctx, previous)
 		if err == nil {
+			router.refusal.Store(nil)
 			router.config.Logger.Info("session opened", "session", session.ID())
 			return session
 		}
@@ -208,6 +211,7 @@ func (router *Router) reopenSession(ctx context.Context, previous *metapb.Sessio
 			return nil
 		}
 		router.config.Logger.Error("the cluster refused a new session", "error", err)
+		router.refusal.Store(new(fmt.Errorf("the cluster refused a new session: %w", err)))
 		if wait.Sleep(ctx, volume.SessionTerm) != nil {
 			return nil
 		}

@@ -23,6 +23,8 @@ func (request *Request) HasOperand(isSelected func(inode uint64) bool) bool {
 	case *Request_Revalidate:
 		return slices.ContainsFunc(kind.Revalidate.GetNames(), func(fact *NameState) bool { return isSelected(fact.GetDirectory()) }) ||
 			slices.ContainsFunc(kind.Revalidate.GetInodes(), func(fact *InodeVersion) bool { return isSelected(fact.GetInode()) })
+	case *Request_WatchDirectory:
+		return isSelected(kind.WatchDirectory.GetDirectory())
 	case *Request_GetUsage:
 		return false
 	}

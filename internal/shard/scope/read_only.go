@@ -13,7 +13,7 @@ import (
 func RefuseChange(request *metapb.Request) *metapb.Response {
 	switch kind := request.Kind.(type) {
 	case *metapb.Request_Lookup, *metapb.Request_GetInode, *metapb.Request_ReadDirectory, *metapb.Request_GetExtents,
-		*metapb.Request_GetXattrs, *metapb.Request_Revalidate, *metapb.Request_GetUsage:
+		*metapb.Request_GetXattrs, *metapb.Request_Revalidate, *metapb.Request_GetUsage, *metapb.Request_WatchDirectory:
 		return nil
 	case *metapb.Request_AcquireWriteLease:
 		// A shared lock takes an observe lease, so that writers commit what they have buffered.

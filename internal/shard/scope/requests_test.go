@@ -16,7 +16,7 @@ import (
 // A name stands for all fields below it.
 var nonOperands = []string{
 	// These are no inode numbers, or the node overwrites them.
-	"Request.position", "Operation.tenant", "GetUsage.tenant", "Transaction.tenant", "Attributes.tenant", "WriterUpdate.id",
+	"Request.position", "WatchDirectory.after", "Operation.tenant", "GetUsage.tenant", "Transaction.tenant", "Attributes.tenant", "WriterUpdate.id",
 	// Apply only compares these with what an operand holds.
 	"Caller.approved_inodes", "ParentCheck.parent", "PathCheck.inode", "NameState.entry",
 	// Apply ignores the parent of a template, and accepts only the session's own chunks.
@@ -84,7 +84,7 @@ func TestReadOnlyScopeAdmitsOnlyReads(t *testing.T) {
 			admitted = append(admitted, string(kind.Name()))
 		}
 	}
-	assert.ElementsMatch(t, strings.Fields("lookup get_inode read_directory get_extents get_xattrs revalidate get_usage"), admitted)
+	assert.ElementsMatch(t, strings.Fields("lookup get_inode read_directory get_extents get_xattrs revalidate get_usage watch_directory"), admitted)
 
 	exclusive := &metapb.LockRange{Mode: metapb.LockMode_LOCK_MODE_EXCLUSIVE}
 	for _, lock := range []*metapb.LockOperation{

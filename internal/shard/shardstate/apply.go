@@ -253,6 +253,7 @@ func (apply *application) newNamespaceContext() *namespace.Context {
 		IsFenced:  apply.isFenced,
 		Observer:  apply,
 		Presence:  apply.presence,
+		ChangeLog: apply.ChangeLog,
 		Snapshots: apply.Snapshots,
 		Tenants:   apply.Tenants,
 		Tenant:    apply.getTenant(),

@@ -3,6 +3,7 @@ package shardstate
 import (
 	"fmt"
 
+	"github.com/kivane/kivo/internal/shard/shardstate/changelog"
 	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/lock"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
@@ -32,6 +33,8 @@ type State struct {
 	History     *PositionHistory
 	Snapshots   *namespace.Catalog
 	Tenants     *namespace.Tenants
+	// ChangeLog, if not nil, receives the changes of each entry.
+	ChangeLog *changelog.Log
 
 	shard         volume.ShardID
 	isInitialized bool

@@ -132,6 +132,18 @@ func (tracker *Tracker) Collect(key volume.Key, condition *Condition) {
 	}
 }
 
+// CollectAll returns the confirmations that release every recorded change.
+func (tracker *Tracker) CollectAll() Condition {
+	condition := slices.Clone(tracker.unknown)
+	for _, keys := range []*KeyMap[keyChanges]{&tracker.keys, &tracker.subtrees} {
+		for key := range keys.Keys() {
+			changes := keys.Find(key)
+			condition = append(append(condition, changes.inherited...), changes.last[:]...)
+		}
+	}
+	return slices.DeleteFunc(condition, func(requirement Requirement) bool { return requirement.Index == 0 })
+}
+
 // Prune forgets the requirements that are met.
 func (tracker *Tracker) Prune(isMet func(Requirement) bool) {
 	tracker.unknown = slices.DeleteFunc(tracker.unknown, isMet)

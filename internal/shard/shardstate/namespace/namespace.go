@@ -12,6 +12,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
+	"github.com/kivane/kivo/internal/shard/shardstate/changelog"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -65,8 +66,9 @@ type Context struct {
 	// IsFenced reports whether the shard refuses all further operations of a session.
 	IsFenced func(volume.SessionID) bool
 	Observer Observer
-	// Presence may be nil.
-	Presence *PresenceFilter
+	// Presence and ChangeLog may be nil.
+	Presence  *PresenceFilter
+	ChangeLog *changelog.Log
 	// Snapshots may be nil if the store has never had any.
 	Snapshots *Catalog
 	// Tenants may be nil if the store has never had any. Tenant is that of the operation's certificate, or 0.

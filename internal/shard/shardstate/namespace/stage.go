@@ -348,6 +348,7 @@ func (s *stage) flush() {
 	for position, step := range s.steps {
 		if s.entries[position] != nil && !posix.IsCheckOnly(step) {
 			s.saveEntry(volume.InodeID(step.Directory), string(step.Name), volume.InodeID(step.Inode), step.Type, getStepOrigin(s.transaction.Entries[position]))
+			s.recordStep(position)
 		}
 	}
 	for _, directory := range slices.Compact(s.directories) {
@@ -362,6 +363,7 @@ func (s *stage) flush() {
 		s.saveInode(record)
 		if record.Attributes.LinkCount == 0 {
 			s.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_ORPHANS, Inode: uint64(record.id())})
+			s.recordOrphan(record)
 		}
 	}
 }

@@ -178,6 +178,7 @@ func (m *mutation) rollBackWrites(file *inodeRecord, position int) {
 	}
 	m.touchInode(file)
 	file.Attributes.ContentVersion = m.Index
+	m.recordFileChange(metapb.ChangeKind_CHANGE_KIND_SAVED, file)
 	m.savePendingWrites(file, file.PendingWrites[:position])
 }
 

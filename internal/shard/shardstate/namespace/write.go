@@ -83,6 +83,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 		file.Attributes.ChangeTime = previousChangeTime
 	}
 	m.applySideEffects(file, write, previousChangeTime, previousGroup)
+	m.recordWrite(target, write)
 	if !target.isNew {
 		// Other clients have read the previous state since the call that made a buffered change.
 		if m.Version >= volume.ClusterVersion3 && isEarlier(file.Attributes.ChangeTime, commitTime) {

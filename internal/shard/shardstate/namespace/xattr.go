@@ -60,6 +60,7 @@ func (m *mutation) applySetXattr(request *metapb.SetXattr, result *metapb.Namesp
 	}
 	m.touchInode(record)
 	m.saveInode(record)
+	m.recordFileChange(metapb.ChangeKind_CHANGE_KIND_ATTRIBUTES, record)
 	result.Inode = uint64(record.id())
 	return 0
 }
