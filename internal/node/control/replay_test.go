@@ -49,12 +49,39 @@ func TestRecordedLogsReplayIdentically(t *testing.T) {
 	}
 }
 
+func newRandomSnapshotChange(random *rand.Rand) *controlpb.SnapshotChange {
+	id, name := &metapb.SnapshotID{Number: 1 + random.Uint64N(4), Nonce: random.Uint64N(2)}, fmt.Sprint("name-", random.IntN(4))
+	state := controlpb.SnapshotState(random.IntN(4))
+	changes := []*controlpb.SnapshotChange{
+		{Kind: &controlpb.SnapshotChange_Allocate{Allocate: &controlpb.SnapshotRecord{Id: id, Name: name, Term: recordedTerm}}},
+		{Kind: &controlpb.SnapshotChange_Transition{Transition: &controlpb.SnapshotTransition{Id: id, ExpectedState: state, State: state + 1, InodeCount: 3}}},
+		{Kind: &controlpb.SnapshotChange_Delete{Delete: id}},
+		{Kind: &controlpb.SnapshotChange_SetSchedule{SetSchedule: &controlpb.SnapshotSchedule{Name: name, IntervalSeconds: 3600 * random.Uint64N(2), KeepCount: 2}}},
+	}
+	return changes[[]int{0, 0, 1, 1, 1, 1, 1, 1, 2, 3}[random.IntN(10)]]
+}
+
+func newRandomAccessChange(random *rand.Rand) *controlpb.AccessChange {
+	id, state := 1+random.Uint64N(3), controlpb.TenantState(random.IntN(3))
+	tenant := &controlpb.TenantRecord{Id: id, Name: fmt.Sprint("name-", random.IntN(4)), Root: 2 + random.Uint64N(4), Quota: &controlpb.Quota{ByteLimit: random.Uint64N(3) << 30}}
+	transition := &controlpb.TenantTransition{Id: id, ExpectedState: state, State: state + 1 + controlpb.TenantState(random.IntN(2))}
+	changes := []*controlpb.AccessChange{
+		{Kind: &controlpb.AccessChange_Revoke{Revoke: &controlpb.Revocation{CertificateId: fmt.Sprint(random.IntN(40))}}},
+		{Kind: &controlpb.AccessChange_CreateTenant{CreateTenant: tenant}},
+		{Kind: &controlpb.AccessChange_DeleteTenant{DeleteTenant: id}},
+		{Kind: &controlpb.AccessChange_SetQuota{SetQuota: tenant}},
+		{Kind: &controlpb.AccessChange_Transition{Transition: transition}},
+	}
+	return changes[[]int{0, 1, 1, 2, 3, 4, 4, 4}[random.IntN(8)]]
+}
+
 func newRandomCommand(random *rand.Rand, state *state) *controlpb.Command {
 	last := state.shared.LastSession
 	session := last + 1 - random.Uint64N(min(last+2, 7))
 	ticket := &controlpb.MoveTicket{Session: session, Ticket: 1 + random.Uint64N(6)}
 	opening := &controlpb.OpenCommand{Nonce: last + random.Uint64N(3), Previous: session * random.Uint64N(2), Client: &controlpb.ClientIdentity{HostName: []byte("host")}}
 	opening.SkipsFence = random.IntN(3) == 0
+	opening.Caller = &controlpb.Caller{CertificateId: fmt.Sprint(random.IntN(40)), Tenant: random.Uint64N(2) * random.Uint64N(4)}
 	if random.IntN(2) == 0 {
 		opening.Position = &metapb.HistoryPosition{Epoch: random.Uint64N(3), Index: random.Uint64N(200)}
 	}
@@ -71,6 +98,11 @@ func newRandomCommand(random *rand.Rand, state *state) *controlpb.Command {
 		{Kind: &controlpb.Command_AllocateInodeRange{AllocateInodeRange: session}},
 		{Kind: &controlpb.Command_LockMoves{LockMoves: ticket}},
 		{Kind: &controlpb.Command_UnlockMoves{UnlockMoves: ticket}},
+		{Kind: &controlpb.Command_ActivateVersion{ActivateVersion: uint32(volume.LatestClusterVersion)}},
+		{Kind: &controlpb.Command_Snapshot{Snapshot: newRandomSnapshotChange(random)}},
+		{Kind: &controlpb.Command_Snapshot{Snapshot: newRandomSnapshotChange(random)}},
+		{Kind: &controlpb.Command_Access{Access: newRandomAccessChange(random)}},
+		{Kind: &controlpb.Command_Access{Access: newRandomAccessChange(random)}},
 		{Kind: &controlpb.Command_ClusterMap{ClusterMap: &clusterpb.ClusterMap{Version: state.clusterMap.GetVersion() + random.Uint64N(3)}}},
 	}
 	command := commands[random.IntN(len(commands))]
@@ -82,7 +114,7 @@ func TestWriteLogs(t *testing.T) {
 	if *logsPath == "" {
 		t.Skip("needs -write-logs")
 	}
-	const logCount, commandCount = 8, 200
+	const logCount, commandCount = 8, 400
 	logs := make([][]formattest.Step, logCount)
 	for seed := range logs {
 		store, random := formattest.NewDigestStore(), rand.New(rand.NewPCG(uint64(seed), 0))

@@ -72,8 +72,11 @@ func (g *generator) newFaultyEntry(earlier []*metapb.LogEntry) []byte {
 	if write := entry.GetOperation().GetNamespace().GetWrite(); write != nil {
 		g.misuseNumbers(write)
 	}
-	for range pickValue(g, 0, 0, 1, 1, 2, 4) {
-		namespacetest.MutateMessage(g.Rand, entry, g.listBoundaryNumbers())
+	// A shard cannot check what the control leader knows of a tenant's other shards.
+	if entry.GetCommand().GetTenant() == nil {
+		for range pickValue(g, 0, 0, 1, 1, 2, 4) {
+			namespacetest.MutateMessage(g.Rand, entry, g.listBoundaryNumbers())
+		}
 	}
 	if g.IntN(50) == 0 {
 		entry.Region = uint32(pickValue(g, g.listBoundaryNumbers()...))

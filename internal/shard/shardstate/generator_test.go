@@ -22,6 +22,7 @@ import (
 type generator struct {
 	*replayer
 	*rand.Rand
+	featureState
 	// Sessions from firstSession on are live. session is that of the entry being made.
 	firstSession, session uint64
 	sequences             map[uint64]uint64
@@ -77,11 +78,16 @@ func (g *generator) applyRandomEntry() (step formattest.Step, isApplied bool) {
 }
 
 func (g *generator) newEntry() *metapb.LogEntry {
+	g.noteAssignment()
 	g.session = pickRarely(g, 50, g.firstSession-1, g.firstSession+g.Uint64N(3))
 	entry := &metapb.LogEntry{Region: g.Uint32N(3), Incarnation: 1, UnixNanoseconds: 1e18 + int64(g.index)*1e6}
 	entry.ClusterVersion = uint32(volume.LatestClusterVersion)
 	lease := g.state.Regions.Get(volume.Region(entry.Region))
-	switch kind := g.IntN(100); {
+	switch kind := g.IntN(103); {
+	case kind == 100 || g.isFrozen && g.IntN(3) == 0:
+		entry.Kind = &metapb.LogEntry_Command{Command: g.newSnapshotCommand()}
+	case kind > 100:
+		entry.Kind = &metapb.LogEntry_Command{Command: pickValue(g, g.newSnapshotCommand, g.newTenantCommand)()}
 	case kind < 68:
 		entry.Kind = &metapb.LogEntry_Operation{Operation: g.newOperation()}
 		entry.IsWriteRightIdle, entry.ClientRegion = g.IntN(4) == 0, pickRarely(g, 4, new(g.Uint32N(4)), nil)
@@ -192,6 +198,7 @@ func (g *generator) newOperation() *metapb.Operation {
 		operation.Predecessor = pickRarely(g, 20, sequence+1, last.Sequence)
 	}
 	operation.Kind = &metapb.Operation_Namespace{Namespace: g.newNamespaceOperation()}
+	g.addFeatures(operation)
 	return operation
 }
 

@@ -19,10 +19,11 @@ var logsPath = flag.String("write-logs", "", "record logs of this build's cluste
 
 // replayer applies a log to shard 0.
 type replayer struct {
-	t     *testing.T
-	store *formattest.DigestStore
-	state *shardstate.State
-	index uint64
+	t           *testing.T
+	store       *formattest.DigestStore
+	state       *shardstate.State
+	index       uint64
+	lastOutcome shardstate.Outcome
 }
 
 func newReplayer(t *testing.T) *replayer {
@@ -41,8 +42,8 @@ func (replayer *replayer) applyEntry(encoded []byte) (formattest.Step, *metapb.L
 	entry := &metapb.LogEntry{}
 	require.NoError(replayer.t, entry.UnmarshalVT(encoded))
 	replayer.index++
-	outcome := replayer.state.Apply(replayer.store, replayer.index, entry.CloneVT())
-	return formattest.Step{Entry: encoded, Outcome: formatOutcome(outcome), StateDigest: replayer.store.Digest}, entry
+	replayer.lastOutcome = replayer.state.Apply(replayer.store, replayer.index, entry.CloneVT())
+	return formattest.Step{Entry: encoded, Outcome: formatOutcome(replayer.lastOutcome), StateDigest: replayer.store.Digest}, entry
 }
 
 // formatOutcome is part of the recorded logs, so its output for them must not change.
