@@ -414,6 +414,7 @@ Bugs:
 - [From 1.4 to 3.1 GB/s](chunk-bandwidth.md)
 - [Round trips of real programs](program-traces.md)
 - [Benchmark history](benchmark-history.md)
+- [Measurements up to the first builds of version 4](benchmark-archive.md)
 
 ## Testing and the code
 

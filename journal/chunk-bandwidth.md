@@ -1,7 +1,7 @@
 # From 1.4 to 3.1 GB/s
 
 **Problem.** Sixty nodes wrote 1.4 GB/s, and goodput fell by a third when 2 GB/s was offered. Small chunks were on the critical path too:
-at 15,000 saves/s a chunk write waited 262 ms for a disk whose sync takes 1 ms. [The benchmarks](../docs/benchmarks.md#bandwidth) have the results.
+at 15,000 saves/s a chunk write waited 262 ms for a disk whose sync takes 1 ms. [The benchmarks](benchmark-archive.md#bandwidth) have the results.
 
 All runs used 6-core virtual machines with the load generator on the same machines, and are single runs unless stated. The tunnels between
 them were about twice as fast as in the earlier runs (a median of 270 against 138 MB/s), so **part of the gain is not the code's**.

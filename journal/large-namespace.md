@@ -3,7 +3,7 @@
 ## Question
 
 The target is 150 million inodes, with a p99 within 10% of an empty volume's. What does a file cost, and how long do a
-restart and a rebuild take? The method and the current figures are in [the benchmarks](../docs/benchmarks.md#namespace-size).
+restart and a rebuild take? The method and the figures are in [the archive](benchmark-archive.md#namespace-size).
 
 **Result.** The volume holds 150 million files, and a save's p50 does not change. The 10% goal is not shown for saves, and is
 missed for cold reads.

@@ -1,6 +1,6 @@
 # Following the bottleneck at peak load
 
-The current figures are in [benchmarks](../docs/benchmarks.md#scale). This entry records how they came about. Every figure below is
+The figures are in [the archive](benchmark-archive.md#scale). This entry records how they came about. Every figure below is
 one measured run unless it says otherwise. Triples are east / west / europe, in ms. Several changes landed between most runs, so a
 gain belongs to the group; the entries of each area give what a change gained by itself.
 

@@ -35,5 +35,5 @@ The `full-volume` check keeps its strict rule, which holds at the limit of `capa
 
 ## No attempt
 
-*Overload costs only latency.* Throughput fell in the [long run at the peak rate](../docs/benchmarks.md#longer-runs-at-the-peak-rate), whose disks also filled. The cause is unknown, and
+*Overload costs only latency.* Throughput fell in the [long run at the peak rate](benchmark-archive.md#longer-runs-at-the-peak-rate), whose disks also filled. The cause is unknown, and
 finding it needs separate machines. Nothing shows that the statement cannot be kept.
