@@ -3,6 +3,7 @@ package formattest
 import (
 	"context"
 	"flag"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -31,9 +32,10 @@ var clusterOptions = testcluster.Options{NodesPerRegion: 1, ShardCount: 4, Place
 
 const (
 	// flushedRoot is in Pebble's tables. loggedRoot is only in the Raft logs and at the ends of segments.
-	flushedRoot, loggedRoot = "flushed", "logged"
-	outTimeout              = 42 * time.Minute
-	pinnedRegion            = 2
+	flushedRoot, loggedRoot     = "flushed", "logged"
+	flushedTenant, loggedTenant = "flushed-tenant", "logged-tenant"
+	outTimeout                  = 42 * time.Minute
+	pinnedRegion                = 2
 )
 
 var exclusiveLock = client.Lock{Kind: client.LockKindFlock, Owner: 1, Mode: client.LockModeExclusive}
@@ -63,6 +65,8 @@ func TestWriteArchive(t *testing.T) {
 	testcluster.Run(t, clusterOptions, func(t *testing.T, cluster *testcluster.Cluster) {
 		writer := testclient.ConnectForFaults(t, testclient.GetOptions(cluster, cluster.NewClient("west")))
 		writeTree(t, writer, flushedRoot)
+		writeFeatures(t, cluster, flushedTenant)
+		writeSettings(t, cluster)
 		lockFile(t, writer, flushedRoot+"/inline")
 		admin, ownership := connectAdmin(t, cluster)
 		require.NoError(t, admin.SetOutTimeout(t.Context(), outTimeout))
@@ -76,6 +80,7 @@ func TestWriteArchive(t *testing.T) {
 			cluster.WaitUntilHealthy()
 		}
 		writeTree(t, writer, loggedRoot)
+		writeFeatures(t, cluster, loggedTenant)
 		cluster.WaitUntilHealthy()
 		cluster.Kill("all")
 		writeArchive(t, cluster, *outputPath)
@@ -104,6 +109,9 @@ func TestEveryArchiveIsReadable(t *testing.T) {
 }
 
 func requireReadableArchive(t *testing.T, archivePath string) {
+	var version int
+	_, err := fmt.Sscanf(filepath.Base(archivePath), "version-%d.tar.gz", &version)
+	require.NoError(t, err)
 	testcluster.Run(t, clusterOptions, func(t *testing.T, cluster *testcluster.Cluster) {
 		restoreArchive(t, cluster, archivePath)
 		cluster.Logger = slog.New(slog.NewTextHandler(rebuildDetector{t}, nil))
@@ -113,6 +121,11 @@ func requireReadableArchive(t *testing.T, archivePath string) {
 			reader := testclient.Connect(t, cluster, region)
 			requireTree(t, reader, flushedRoot)
 			requireTree(t, reader, loggedRoot)
+		}
+		if version >= firstFeatureVersion {
+			requireFeatures(t, cluster, flushedTenant)
+			requireFeatures(t, cluster, loggedTenant)
+			requireSettings(t, cluster)
 		}
 
 		writer := testclient.Connect(t, cluster, "east")
