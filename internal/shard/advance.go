@@ -59,6 +59,7 @@ func (replica *Replica) Advance(now time.Time) {
 		return
 	}
 	if due&triggerTick != 0 {
+		replica.progress.observeTick()
 		replica.expireSubleases(now)
 		replica.expireWriteLeases(now)
 		replica.yieldDelegations(now)

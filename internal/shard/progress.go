@@ -119,6 +119,9 @@ func (state *progressExchange) isUrgent() bool {
 	})
 }
 
+// observeTick ends idleProgressInterval. Watchers in other regions wait for such reports, and on a quiet shard the next chance is a tick later.
+func (state *progressExchange) observeTick() { state.sentTime = time.Time{} }
+
 // takeDue reports whether a report is due. If so, no other is due until the next change.
 func (state *progressExchange) takeDue(now time.Time) bool {
 	if !state.isChanged || (now.Sub(state.sentTime) < idleProgressInterval && !state.isUrgent()) {
