@@ -1,12 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"strings"
 	"syscall"
 	"time"
@@ -54,12 +54,10 @@ PATH is a path inside a mount, or else a path from the root of the volume that -
 			ctx := command.Context()
 			watcher, err := openWatcher(ctx, clients, arguments[0], cursor)
 			if err == nil {
-				if err = printEvents(ctx, watcher, newLinePrinter(command, arguments[0], isJSON)); err != nil {
-					err = &fs.PathError{Op: "watch", Path: arguments[0], Err: err}
-				}
+				err = printEvents(ctx, watcher, newLinePrinter(command, arguments[0], isJSON))
 			}
-			if err = errors.Join(err, clients.closeAll(ctx)); err != nil {
-				return escapedError{err}
+			if err = cmp.Or(err, clients.closeAll(ctx)); err != nil {
+				return escapedError{fmt.Errorf("%s: %w", arguments[0], err)}
 			}
 			return nil
 		},
@@ -81,14 +79,18 @@ func openWatcher(ctx context.Context, clients *bulkClients, path, cursor string)
 	}
 	location, mountErr := mountapi.GetLocation(path)
 	if mountErr != nil {
-		if _, configErr := clients.global.getConfigPath(); configErr != nil || !isOutsideMounts(mountErr) {
-			return nil, errors.Join(&fs.PathError{Op: "watch", Path: path, Err: mountErr}, configErr)
+		if !isOutsideMounts(mountErr) {
+			return nil, mountErr
+		}
+		if _, err := clients.global.getConfigPath(); err != nil {
+			return nil, fmt.Errorf("%w; %w", mountErr, err)
 		}
 		connection, err := clients.connect(ctx, nil)
 		if err != nil {
 			return nil, err
 		}
-		return connection.Watch(ctx, strings.TrimPrefix(path, "kivo:"), cursor)
+		watcher, err := connection.Watch(ctx, strings.TrimPrefix(path, "kivo:"), cursor)
+		return watcher, errors.Unwrap(err) // The caller names the path.
 	}
 	connection, err := clients.connect(ctx, &location)
 	if err != nil {
@@ -96,13 +98,9 @@ func openWatcher(ctx context.Context, clients *bulkClients, path, cursor string)
 	}
 	// An inode number means another file in another cluster.
 	if clusterID := connection.Inodes().ClusterID(); clusterID != location.ClusterID {
-		return nil, fmt.Errorf("%q is in a mount of cluster %s, but the configuration is of cluster %s", path, location.ClusterID, clusterID)
+		return nil, fmt.Errorf("the mount is of cluster %s, but the configuration is of cluster %s", location.ClusterID, clusterID)
 	}
-	watcher, err := connection.Inodes().Watch(ctx, location.Inode, cursor)
-	if err != nil {
-		return nil, &fs.PathError{Op: "watch", Path: path, Err: err}
-	}
-	return watcher, nil
+	return connection.Inodes().Watch(ctx, location.Inode, cursor)
 }
 
 // printEvents returns nil when ctx ends, after a last cursor.

@@ -203,6 +203,13 @@
 // The last item is that of a queue with fixed service times, because Linux runs one rename between directories per mount at a time.
 // Lost claims and listings take the same locks and add to it. The Go API has no such lock.
 //
+// # Directory watches
+//
+// Apply adds each change of a name or file to a bounded changelog.Log, which is the same on every replica and is not stored. A watcher
+// sends long polls with its position in that log, so the replica keeps nothing for it between two polls, and any replica can continue.
+// Only for a watched directory does the replica keep each entry's condition of release. A page ends before the first unreleased entry.
+// A position before the log's start, or of another history, yields a gap. Package watchfeed is the client's half.
+//
 // # Limits
 //
 // What, per shard (limit):
