@@ -46,12 +46,13 @@ func (inodes *InodeClient) DescribeEntries(ctx context.Context, directory Inode,
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentDescriptions)
 	for position, entry := range described {
-		if entry.GetAttributes() != nil {
+		needsLookup := inodes.writes.LostCreates().MayAffect(volume.NameKey(volume.InodeID(directory), names[position]))
+		if entry.GetAttributes() != nil && !needsLookup {
 			descriptions[position] = &Description{
 				Attributes: decodeAttributes(entry.GetAttributes(), time.Time{}), Xattrs: decodeXattrs(entry.GetXattrs()),
 				extents: entry.GetExtents(), hasAllExtents: entry.GetHasAllExtents(),
 			}
-		} else if !entry.GetIsAbsent() {
+		} else if !entry.GetIsAbsent() || needsLookup {
 			lookups.Go(func() error {
 				found, err := inodes.Lookup(ctx, directory, names[position])
 				if err == nil {

@@ -1,14 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/client/metareader"
 	"github.com/kivane/kivo/internal/client/txn"
+	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -84,12 +88,17 @@ func (inodes *InodeClient) addEntry(ctx context.Context, directory Inode, name s
 	}
 	var attributes *metapb.Attributes
 	if err := runMutation(ctx, func(ctx context.Context) (err error) {
-		attributes, err = add(ctx, added)
+		if err = inodes.checkNoPlaceholder(ctx, getKey(added)); err == nil {
+			attributes, err = add(ctx, added)
+		}
 		return err
 	}); err != nil {
 		return Entry{}, err
 	}
 	inodes.endLostName(added)
+	if posix.IsDirectory(attributes.GetMode() & syscall.S_IFMT) {
+		inodes.writes.NoteDirectory(volume.InodeID(attributes.GetInode()), getKey(added))
+	}
 	if entry, isLeased := inodes.LookupCached(directory, name); isLeased && entry.Inode == Inode(attributes.GetInode()) {
 		return entry, nil
 	}
@@ -104,6 +113,9 @@ func (inodes *InodeClient) Unlink(ctx context.Context, directory Inode, name str
 	}
 	inodes.commitBeforeRemoving(ctx, removed)
 	return runMutation(ctx, func(ctx context.Context) error {
+		if hidden, err := inodes.findPlaceholders(ctx, getKey(removed)); err != nil || len(hidden) > 0 {
+			return cmp.Or(err, inodes.writes.RemovePlaceholders(ctx, hidden))
+		}
 		_, err := inodes.transactions.Unlink(ctx, removed)
 		if err == nil {
 			inodes.endLostName(removed)
@@ -119,6 +131,11 @@ func (inodes *InodeClient) RemoveDirectory(ctx context.Context, directory Inode,
 		return err
 	}
 	return runMutation(ctx, func(ctx context.Context) error {
+		if err := inodes.checkNoPlaceholderBelow(ctx, getKey(removed)); errors.Is(err, writeback.ErrLostCreate) {
+			return syscall.ENOTEMPTY
+		} else if err != nil {
+			return err
+		}
 		_, err := inodes.transactions.Rmdir(ctx, removed)
 		if err == nil {
 			inodes.endLostName(removed)
@@ -148,12 +165,30 @@ func (inodes *InodeClient) Rename(ctx context.Context, oldDirectory Inode, oldNa
 				return err
 			}
 		}
-		_, err := inodes.transactions.Rename(ctx, source, target, uint32(flags))
-		if err == nil {
-			inodes.endLostName(target)
+		replaced, err := inodes.findPlaceholders(ctx, getKey(target))
+		if err != nil {
+			return err
+		} else if len(replaced) > 0 && flags == RenameNoReplace {
+			return replaced[0].Err()
 		}
-		return err
+		if _, err := inodes.transactions.Rename(ctx, source, target, uint32(flags)); err != nil {
+			return err
+		}
+		for _, lost := range replaced {
+			inodes.writes.EndLostCreate(lost)
+		}
+		inodes.endLostName(target)
+		inodes.noteCachedDirectory(source)
+		inodes.noteCachedDirectory(target)
+		return nil
 	})
+}
+
+// noteCachedDirectory follows a rename, whose result the cache has.
+func (inodes *InodeClient) noteCachedDirectory(name txn.Name) {
+	if view, _ := inodes.cache.GetName(getKey(name)); view.Type == syscall.S_IFDIR {
+		inodes.writes.NoteDirectory(view.Inode, getKey(name))
+	}
 }
 
 // SyncDirectory makes this client's buffered creates in directory durable, and fails once for those that were lost.

@@ -10,31 +10,19 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// checkLostName precedes the move of the entry name. It fails if this client has lost a create of that name.
+// checkLostName precedes the move of the entry name. It fails if this client has lost a create of that name, or a hidden one below it.
 func (inodes *InodeClient) checkLostName(ctx context.Context, name txn.Name) error {
-	if err := inodes.writes.WaitForCreates(ctx, getKey(name)); err != nil {
+	key := getKey(name)
+	if err := inodes.writes.WaitForCreates(ctx, key); err != nil {
 		return err
 	}
-	return inodes.writes.RefusePublication(inodes.writes.LostCreates().FindByName(getKey(name)))
-}
-
-// adoptLostCreate precedes the create of name. A lost create of the same last component whose directory has been removed moves to
-// the directory of name, because its program may have made that directory again.
-func (inodes *InodeClient) adoptLostCreate(ctx context.Context, name volume.Key) error {
-	creates := inodes.writes.LostCreates()
-	if creates.FindByName(name) != nil {
-		return nil
+	if err := inodes.checkNoPlaceholder(ctx, key); err != nil {
+		return err
 	}
-	for _, lost := range creates.ListByLastComponent(name.Name) {
-		directory, err := inodes.GetPermissions(ctx, Inode(lost.Name.Inode))
-		if err != nil && !errors.Is(err, syscall.ESTALE) {
-			return err
-		}
-		if directory.LinkCount == 0 && creates.MoveToDirectory(lost, name.Inode) {
-			break
-		}
+	if lost := inodes.writes.LostCreates().FindByName(key); lost != nil {
+		return lost.Err()
 	}
-	return nil
+	return inodes.checkNoPlaceholderBelow(ctx, key)
 }
 
 // endLostName follows a call that has removed the entry name, or has given it another inode.
@@ -64,7 +52,7 @@ func (inodes *InodeClient) checkLostCreate(ctx context.Context, inode volume.Ino
 	if err != nil {
 		return err
 	}
-	return inodes.writes.RefusePublication(lost)
+	return lost.Err()
 }
 
 // checkEmptyLostCreate is CheckFirstSave for an empty file that has the name of a lost create.

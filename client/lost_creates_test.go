@@ -106,24 +106,13 @@ func TestCommittedCreateIsNotRestoredAfterItsFileWasCollected(t *testing.T) {
 	})
 }
 
-func TestFileThatReplacesAnAbsentLostNameIsRefusedOnce(t *testing.T) {
+func TestLostCreateEndsWithAnotherClientsUnlinkOfItsName(t *testing.T) {
 	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
 		loseCreates(cluster, europe, directory, func() {}, "file")
 		europe.requireAbsent("directory/file")
-		europe.save("directory/file", []byte("second"))
-		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(t.Context(), "directory/file", "published")))
+		require.Empty(t, europe.listNames("directory"))
+		europe.save("directory/file", []byte("whole"))
 		require.NoError(t, europe.Rename(t.Context(), "directory/file", "published"))
-	})
-}
-
-func TestLostCreateOutlastsItsDirectory(t *testing.T) {
-	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
-		east := connectClient(t, cluster, "east")
-		loseCreates(cluster, europe, directory, func() { require.NoError(t, east.Remove(t.Context(), "directory")) }, "file")
-		require.NoError(t, europe.Mkdir(t.Context(), "directory", 0o755))
-		europe.appendSecondPart("directory/file")
-		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(t.Context(), "directory/file", "published")))
-		require.NoError(t, europe.Rename(t.Context(), "directory/file", "published"), "the new directory may be unrelated")
 	})
 }
 
@@ -211,19 +200,6 @@ func TestLostCreateIsReportedToReadersSyncsAndDirectoryMoves(t *testing.T) {
 		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(ctx, "directory", "moved")))
 		require.NoError(t, europe.Rename(ctx, "directory", "moved"))
 		require.Contains(t, europe.listNames("moved/child"), "empty")
-	})
-}
-
-func TestCopyAfterARefusedMoveDoesNotOmitALostCreateSilently(t *testing.T) {
-	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
-		loseCreates(cluster, europe, directory, func() {}, "absent")
-		_, err := europe.ReadDir(t.Context(), "directory")
-		require.Equal(t, syscall.EIO, client.GetErrno(err))
-		require.Empty(t, europe.listNames("directory"))
-		require.Equal(t, syscall.EIO, client.GetErrno(europe.Rename(t.Context(), "directory", "moved")))
-		_, err = europe.ReadDir(t.Context(), "directory")
-		require.Equal(t, syscall.EIO, client.GetErrno(err))
-		require.NoError(t, europe.RemoveAll(t.Context(), "directory"))
 	})
 }
 

@@ -38,7 +38,15 @@ type InheritedState struct {
 	CreatedName Name
 	// CreatedInode is the argument of that create.
 	CreatedInode NewInode
+	// CreatedPath encodes the path of that create's directory, in at most [MaxCreatedPathSize] bytes. CreateSession has sent the create.
+	CreatedPath   string
+	CreateSession uint64
+	// IsCreateSuperseded is set once another file has had CreatedName.
+	IsCreateSuperseded bool
 }
+
+// MaxCreatedPathSize bounds [InheritedState.CreatedPath]. A create with a longer path waits for its commit.
+const MaxCreatedPathSize = volume.MaxDirectoryPathSize
 
 // GetInheritedState returns what a gateway passes to its successor's [InodeClient.InheritFile] if this client dies now. It does not block.
 func (inodes *InodeClient) GetInheritedState(inode Inode) InheritedState {
@@ -47,6 +55,7 @@ func (inodes *InodeClient) GetInheritedState(inode Inode) InheritedState {
 		IsUnsettled: state.IsUnsettled, WriteToken: state.WriteToken, HasUnsyncedLoss: state.HasUnsyncedLoss, UnsavedSession: state.UnsavedSession,
 		CreatedName:  Name{Directory: Inode(state.Create.Name.Inode), Name: state.Create.Name.Name},
 		CreatedInode: NewInode{Mode: state.Create.Mode, UID: state.Create.UID, GID: state.Create.GID},
+		CreatedPath:  string(state.Create.Path), CreateSession: state.Create.Session, IsCreateSuperseded: state.Create.IsSuperseded,
 	}
 }
 
@@ -63,6 +72,7 @@ func (inodes *InodeClient) InheritFile(inode Inode, state InheritedState) {
 	if name, initial := state.CreatedName, state.CreatedInode; name.Directory != 0 {
 		inherited.Create = writeback.CreateRecord{
 			Name: volume.NameKey(volume.InodeID(name.Directory), name.Name), Mode: initial.Mode, UID: initial.UID, GID: initial.GID,
+			Path: volume.DirectoryPath(state.CreatedPath), Session: state.CreateSession, IsSuperseded: state.IsCreateSuperseded,
 		}
 	}
 	inodes.writes.InheritLoss(volume.InodeID(inode), inherited)
@@ -114,7 +124,7 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 	} else if err != nil {
 		return err
 	}
-	return inodes.writes.ReportLossesToDirectory(ctx, volume.InodeID(moved.Inode), func(file volume.InodeID) (bool, error) {
+	return inodes.writes.ReportLossesToDirectory(ctx, func(file volume.InodeID) (bool, error) {
 		first := Inode(file)
 		if lost := inodes.writes.LostCreates().FindByInode(file); lost != nil {
 			if first = Inode(lost.Name.Inode); first == moved.Inode {

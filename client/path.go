@@ -111,10 +111,12 @@ func (walker *walker) enter(ctx context.Context, component string) error {
 	if err != nil {
 		return err
 	}
-	view, err := walker.inodes.lookupKey(ctx, key, walker.inodes.cache.NextTick())
+	view, hidden, err := walker.inodes.lookupWithPlaceholders(ctx, key, walker.inodes.cache.NextTick())
 	switch {
 	case err != nil:
 		return err
+	case len(hidden) > 0:
+		return hidden[0].Err()
 	case view.Inode == 0:
 		return syscall.ENOENT
 	case view.Type == syscall.S_IFDIR:

@@ -21,7 +21,7 @@ func (client *Client) RemoveAll(ctx context.Context, name string) error {
 		if found.name == "" {
 			return syscall.EINVAL
 		}
-		entry, err := client.inodes.Lookup(ctx, found.directory, found.name)
+		entry, err := client.inodes.LookupName(ctx, found.directory, found.name)
 		if err != nil {
 			return err
 		}

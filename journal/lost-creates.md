@@ -70,8 +70,40 @@ Their period lasts until all regions have been active for 30 s, and a deleted in
 That can concern this name only if the create was fenced by then, or if its file was collected by then. Both take a second fault, and would restore an empty file against promise 9.
 Where neither evidence holds, the mount's next listing fails once. A listing that kept failing would take a busy directory from that mount until an operator acted.
 
+## Placeholders
+
+That left two wrong answers that version 3 lacks. Three new scripts showed them on the unchanged programs.
+
+| Script in `regression/creates` | Result before |
+|---|---|
+| `removed_directory_hides_lost_create` | `tar` archived the tree without the file, and exited with 0 |
+| `files_quota_hides_lost_create` | `cat spool/*` gave the second part alone |
+| `restored_create_undoes_unlink` | After a paused daemon and a partition of another region, the unlinked file was back |
+
+The cause was the same each time: where the shard did not know, we chose an answer. **Invariant:** the path never looks absent on the mount that lost the create, unless another file is known to have had the name,
+and the create is restored only if the name is known not to have been removed. A mount can be away for any time, so every record in the shard ends too early for some mount. The last resort must be on the mount.
+
+| Option (compared by reasoning) | Verdict |
+|---|---|
+| The shard records the positions of removed directories, and keeps tombstones until the mount returns | Unbounded, or else inexact past the bound. Fences need tombstones too, and some client is always dying, so every removal would write one. |
+| The mount refuses every change until it is mounted again | Exact, but each long outage would stop every busy mount of its region. |
+| Lookups and listings keep failing | Linux unlinks only a name whose lookup succeeds, so `rm -r` could not clean up. |
+| Restore the file under another name | A pattern such as `part*` misses it. |
+| The mount shows an empty file that only it has | A retry with `O_TRUNC` would work, but the file may have been unlinked, so this breaks promise 9 on that mount. |
+| **A placeholder that is listed and can be unlinked, and fails every other call** | Chosen. It is a symbolic link whose attributes and target cannot be read, so one type serves for files and directories. |
+| Placeholders for all lost creates, and no restoration | Less code, but after every partition that ends a session, a retry under the same name would fail until an operator acted. |
+
+`O_TRUNC` cannot end a placeholder, because PHP's `file_exists` takes `EIO` for absence. So a program that never unlinks a fixed name needs an `rm` on that mount, or a save by another one.
+
+The tombstones are now proof only if the session was not fenced when their period began. Before that expiry the create either held its name or had applied, and a file of an unfenced session is not collected.
+A tombstone now also ends the protection, so it must be a real removal; an intent on an absent name used to leave one too.
+
+Deleted: the guess by last component, the refusals that ended after one call, and the listings that failed once. A save without a fault now copies its directory's path, with one allocation.
+
 ## Checks
 
-- `model/lost_creates.pml` holds in 1,113 states, and each of its 6 planted mistakes is caught.
+- `model/lost_creates.pml` covers restoration, tombstones, collection, quotas and removed directories. It holds in 35,216 states, and each of its 10 planted mistakes is caught.
+  It showed that with placeholders, a lookup's wait for the mark only avoids errors.
 - The simulation's first workload for this lost no create in 150 seeds, because a random fault rarely begins within one trip of a create. A fault that waits for the create lost 12 in 150 seeds, and all passed.
   Without the marks, 8 of those seeds publish an empty or partial file.
+- The workload now also removes directories and unlinks names, and checks what the writer finds. 150 seeds lost 11 creates without a file, 4 of them with a removed directory, and all passed.

@@ -42,7 +42,12 @@ func (file *openFile) recordChange(isHeldBack bool) {
 // recordStateLocked copies the parts of state that outlast a settled change to the slot.
 func (file *openFile) recordStateLocked(state client.InheritedState) {
 	file.slot.UnsavedSession.Store(state.UnsavedSession)
+	if state.CreatedName.Directory != 0 {
+		file.slotName.StorePath(state.CreatedPath)
+		file.slotName.IsSuperseded.Store(state.IsCreateSuperseded)
+	}
 	if state.CreatedName.Directory != 0 && file.slot.CreateDirectory.Load() == 0 {
+		file.slotName.Session = state.CreateSession
 		file.slotName.Mode, file.slotName.UID, file.slotName.GID = state.CreatedInode.Mode, state.CreatedInode.UID, state.CreatedInode.GID
 		file.slotName.Store(state.CreatedName.Name)
 	}
@@ -252,6 +257,7 @@ func (fileSystem *fileSystem) markInheritedLosses() {
 		if directory := slot.CreateDirectory.Load(); directory != 0 {
 			state.CreatedName = client.Name{Directory: client.Inode(directory), Name: file.slotName.Load()}
 			state.CreatedInode = client.NewInode{Mode: file.slotName.Mode, UID: file.slotName.UID, GID: file.slotName.GID}
+			state.CreatedPath, state.CreateSession, state.IsCreateSuperseded = file.slotName.LoadPath(), file.slotName.Session, file.slotName.IsSuperseded.Load()
 		}
 		states[inode] = state
 	}

@@ -28,13 +28,23 @@ type creation struct {
 	owner *commit
 	// mayPrecedeCommit is set if the acceptance may come before the commit, so that the create can still be lost.
 	mayPrecedeCommit bool
+	// path is that of the directory, if mayPrecedeCommit is set. moveCount is that of directoryNames when it was read.
+	path      volume.DirectoryPath
+	moveCount uint64
 	// accepted is nil unless the create may be accepted. It is closed when attributes is set.
 	accepted   chan struct{}
 	attributes *metapb.Attributes
 }
 
 func (created *creation) getRecord() CreateRecord {
-	return CreateRecord{Name: created.name, Mode: created.GetMode(), UID: created.GetUid(), GID: created.GetGid()}
+	record := CreateRecord{
+		Name: created.name, Path: created.path, Mode: created.GetMode(), UID: created.GetUid(), GID: created.GetGid(),
+		Session: uint64(created.owner.session.ID()),
+	}
+	if directories := created.file.table.directories; directories.moveCount.Load() != created.moveCount {
+		directories.updatePath(&record)
+	}
+	return record
 }
 
 // getAcceptedAttributes accepts a nil receiver. It returns nil unless the create is accepted.
@@ -229,8 +239,8 @@ func (table *Table) WaitForCreates(ctx context.Context, key volume.Key) error {
 			return err
 		}
 	}
-	for _, inode := range table.lostCreates.listUnmarked(key) {
-		if err := table.marks.Commit(ctx, inode); err != nil {
+	for _, lost := range table.lostCreates.listUnmarked(key) {
+		if err := table.marks.Commit(ctx, lost.Inode); err != nil {
 			return err
 		}
 	}

@@ -47,7 +47,11 @@ func (table *Table) attemptCreate(ctx context.Context, created *creation, create
 	}
 	isWriter := openFlags&syscall.O_ACCMODE != syscall.O_RDONLY
 	if isWriter && !created.GetIsExclusive() && openFlags&syscall.O_DSYNC == 0 {
-		created.accepted, created.mayPrecedeCommit = make(chan struct{}), !canShareFile(openFlags)
+		if created.accepted = make(chan struct{}); !canShareFile(openFlags) {
+			// Without its path, a lost create could have no placeholder once its directory is gone.
+			created.moveCount = table.directories.moveCount.Load()
+			created.path, created.mayPrecedeCommit = table.directories.getPath(created.name.Inode)
+		}
 	}
 	descriptor, err := table.Open(inode, isWriter, func(bool) error {
 		file := table.findFile(inode)

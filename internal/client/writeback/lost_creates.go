@@ -1,6 +1,9 @@
 package writeback
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,143 +13,201 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// A create that was accepted before its commit and is then lost may have no inode. If its name is still absent, the client restores
-// it as an empty file with a mark, which ends the LostCreate. Otherwise the shard marks the file that continues that name. The name
-// can also hold a whole file of another client, which stays unmarked. So this client publishes nothing from that name, until it has
-// itself replaced or removed the content.
+// A create that was accepted before its commit and is then lost may have no inode. Its program may ignore the error of close, so:
+//
+//   - The path of the file never looks absent to this client, unless another file has had the name since.
+//   - This client publishes nothing from the name, until it has itself replaced or removed the content.
+//
+// If the shard proves that the name has stayed absent, the client restores the create as an empty file with a mark, which ends the
+// LostCreate. If another file has had the name, the create is superseded. Otherwise it is hidden, and the client shows a placeholder.
 
-// CreateRecord is what the restoration of a create needs.
+// ErrLostCreate is the cause in LostCreate.Err.
+var ErrLostCreate = errors.New("this client has lost a create")
+
+// CreateRecord is what outlasts a lost create.
 type CreateRecord struct {
-	Name           volume.Key
+	Name volume.Key
+	// Path is that of the directory of Name.
+	Path           volume.DirectoryPath
 	Mode, UID, GID uint32
+	// Session has sent the create.
+	Session uint64
+	// IsSuperseded is set once Name is known to have held a file since the open.
+	IsSuperseded bool
 }
 
-// LostCreate is a create whose open has returned, and which is not known to have committed.
+// LostCreate is a create whose open has returned, and which is not known to have committed. It is immutable.
 type LostCreate struct {
 	CreateRecord
-	// Inode is the number that the create has used. The loss of its writes is recorded under that number.
+	// Inode is the number that the create has used. It identifies the create, and the loss of its writes is recorded under it.
 	Inode volume.InodeID
-	// holder is the inode that the client has last found under Name, or 0. LostCreates.mu guards it.
+	// Placeholder is the inode number of its placeholder, or 0 before that is first shown. No shard has that inode.
+	Placeholder volume.InodeID
+	// holder is the inode that the client has last found under Name, or 0.
 	holder volume.InodeID
-	// hasHadHolder is set by the first such inode. Until then a program may take the name for one that it has not used.
-	hasHadHolder atomic.Bool
-	// isRefusedOnce is set if the holder may be complete, as after a create with O_TRUNC before that. The next refusal ends the LostCreate.
-	isRefusedOnce atomic.Bool
+	// IsMarkPending is set until the shard has answered the mark, which may restore or supersede the create.
+	IsMarkPending bool
 }
 
-// LostCreates indexes the lost creates of a client. Its mutex is a leaf. Without a lost create no query takes it.
+// listComponents returns each name in the path of a hidden create, and none for a superseded one.
+func (lost *LostCreate) listComponents() []volume.Key {
+	if lost.IsSuperseded {
+		return nil
+	}
+	return append(lost.Path.ListComponents(), lost.Name)
+}
+
+// formatPath returns the path below the root.
+func (lost *LostCreate) formatPath() string {
+	path := lost.Name.Name
+	for _, component := range lost.Path.ListComponents() {
+		path = component.Name + "/" + path
+	}
+	return path
+}
+
+// Err returns nil for a nil receiver.
+func (lost *LostCreate) Err() error {
+	if lost == nil {
+		return nil
+	}
+	return fmt.Errorf("%w of %q in directory %d", ErrLostCreate, lost.formatPath(), lost.Name.Inode)
+}
+
+type lostCreateSet map[volume.InodeID]*LostCreate
+
+// LostCreates indexes the lost creates of a client. Its mutex precedes only that of directoryNames. Without a lost create no query takes it.
 type LostCreates struct {
 	count atomic.Int64
 
-	mu                sync.Mutex
-	byName            map[volume.Key]*LostCreate
-	byInode, byHolder map[volume.InodeID]*LostCreate
-	// byLastComponent has the lost creates with each name, in any directory, oldest first.
-	byLastComponent map[string][]*LostCreate
-	// unmarked holds the lost creates whose marks are pending.
-	unmarked map[*LostCreate]struct{}
-	// refusedListings has the directories whose next listing fails, each with the directory at or above it whose move has failed.
-	refusedListings map[volume.InodeID]volume.InodeID
+	mu                                         sync.Mutex
+	byName                                     map[volume.Key]*LostCreate
+	byInode, byHolder, byPlaceholder, unmarked lostCreateSet
+	// byComponent has the hidden creates under each name in their paths.
+	byComponent map[string]lostCreateSet
 }
 
 func newLostCreates() *LostCreates {
 	return &LostCreates{
-		byName: map[volume.Key]*LostCreate{}, byInode: map[volume.InodeID]*LostCreate{}, byHolder: map[volume.InodeID]*LostCreate{},
-		byLastComponent: map[string][]*LostCreate{}, unmarked: map[*LostCreate]struct{}{}, refusedListings: map[volume.InodeID]volume.InodeID{},
+		byName: map[volume.Key]*LostCreate{}, byInode: lostCreateSet{}, byHolder: lostCreateSet{}, byPlaceholder: lostCreateSet{},
+		unmarked: lostCreateSet{}, byComponent: map[string]lostCreateSet{},
 	}
 }
 
 // LostCreates returns the table's lost creates.
 func (table *Table) LostCreates() *LostCreates { return table.lostCreates }
 
-// add supersedes an earlier lost create of the same name.
-func (creates *LostCreates) add(record CreateRecord, inode volume.InodeID, isUnmarked bool) *LostCreate {
-	creates.remove(creates.FindByName(record.Name))
-	creates.mu.Lock()
-	defer creates.mu.Unlock()
-	added := &LostCreate{CreateRecord: record, Inode: inode}
-	creates.byName[record.Name], creates.byInode[inode] = added, added
-	creates.byLastComponent[record.Name.Name] = append(creates.byLastComponent[record.Name.Name], added)
-	if isUnmarked {
-		creates.unmarked[added] = struct{}{}
+// replaceLocked removes previous and adds next, which ends any other lost create of its name. Either may be nil.
+func (creates *LostCreates) replaceLocked(previous, next *LostCreate) {
+	creates.unindexLocked(previous)
+	if next != nil {
+		creates.unindexLocked(creates.byName[next.Name])
+		creates.indexLocked(next)
 	}
-	creates.count.Store(int64(len(creates.byName)))
-	return added
+	creates.count.Store(int64(len(creates.byInode)))
 }
 
-// remove reports false for nil, and for a create that has been removed.
-func (creates *LostCreates) remove(lost *LostCreate) (isRemoved bool) {
-	if lost == nil {
-		return false
+func (creates *LostCreates) indexLocked(lost *LostCreate) {
+	creates.byName[lost.Name], creates.byInode[lost.Inode] = lost, lost
+	if lost.holder != 0 {
+		creates.byHolder[lost.holder] = lost
 	}
-	creates.mu.Lock()
-	defer creates.mu.Unlock()
-	if isRemoved = creates.byName[lost.Name] == lost; isRemoved {
-		creates.setHolderLocked(lost, 0)
-		delete(creates.byName, lost.Name)
-		delete(creates.byInode, lost.Inode)
-		delete(creates.refusedListings, lost.Name.Inode)
-		delete(creates.unmarked, lost)
-		others := slices.DeleteFunc(creates.byLastComponent[lost.Name.Name], func(other *LostCreate) bool { return other == lost })
-		if creates.byLastComponent[lost.Name.Name] = others; len(others) == 0 {
-			delete(creates.byLastComponent, lost.Name.Name)
+	if lost.Placeholder != 0 {
+		creates.byPlaceholder[lost.Placeholder] = lost
+	}
+	if lost.IsMarkPending {
+		creates.unmarked[lost.Inode] = lost
+	}
+	for _, component := range lost.listComponents() {
+		if creates.byComponent[component.Name] == nil {
+			creates.byComponent[component.Name] = lostCreateSet{}
 		}
-		creates.count.Store(int64(len(creates.byName)))
+		creates.byComponent[component.Name][lost.Inode] = lost
 	}
-	return isRemoved
 }
 
-func (creates *LostCreates) setHolderLocked(lost *LostCreate, holder volume.InodeID) {
+func (creates *LostCreates) unindexLocked(lost *LostCreate) {
+	if lost == nil {
+		return
+	}
+	delete(creates.byName, lost.Name)
+	delete(creates.byInode, lost.Inode)
+	delete(creates.byPlaceholder, lost.Placeholder)
+	delete(creates.unmarked, lost.Inode)
 	if creates.byHolder[lost.holder] == lost {
 		delete(creates.byHolder, lost.holder)
 	}
-	if lost.holder = holder; holder != 0 {
-		creates.byHolder[holder] = lost
-		lost.hasHadHolder.Store(true)
-	}
-}
-
-func (creates *LostCreates) noteMark(lost *LostCreate) {
-	creates.mu.Lock()
-	defer creates.mu.Unlock()
-	delete(creates.unmarked, lost)
-}
-
-// listUnmarked returns the inodes of the lost creates with pending marks that change key, which is a name or a listing.
-func (creates *LostCreates) listUnmarked(key volume.Key) (inodes []volume.InodeID) {
-	if creates.count.Load() == 0 {
-		return nil
-	}
-	creates.mu.Lock()
-	defer creates.mu.Unlock()
-	for lost := range creates.unmarked {
-		if key == lost.Name || key == volume.ListingKey(lost.Name.Inode) {
-			inodes = append(inodes, lost.Inode)
+	for _, component := range lost.listComponents() {
+		if delete(creates.byComponent[component.Name], lost.Inode); len(creates.byComponent[component.Name]) == 0 {
+			delete(creates.byComponent, component.Name)
 		}
 	}
-	return inodes
 }
 
-// ListByLastComponent returns the lost creates of name in all directories, oldest first.
-func (creates *LostCreates) ListByLastComponent(name string) []*LostCreate {
+func (creates *LostCreates) add(record CreateRecord, inode volume.InodeID, isMarkPending bool) {
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	creates.replaceLocked(creates.byInode[inode], &LostCreate{CreateRecord: record, Inode: inode, IsMarkPending: isMarkPending})
+}
+
+func (creates *LostCreates) remove(inode volume.InodeID) {
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	creates.replaceLocked(creates.byInode[inode], nil)
+}
+
+// update replaces the lost create of inode by a changed copy, which it returns. It returns nil if that create has ended.
+func (creates *LostCreates) update(inode volume.InodeID, change func(*LostCreate)) *LostCreate {
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	previous := creates.byInode[inode]
+	if previous == nil {
+		return nil
+	}
+	next := *previous
+	change(&next)
+	creates.replaceLocked(previous, &next)
+	return &next
+}
+
+// listLostCreates returns the selected members of the result of getSet, by inode.
+func (creates *LostCreates) listLostCreates(getSet func() lostCreateSet, isSelected func(*LostCreate) bool) []*LostCreate {
 	if creates.count.Load() == 0 {
 		return nil
 	}
 	creates.mu.Lock()
 	defer creates.mu.Unlock()
-	return slices.Clone(creates.byLastComponent[name])
+	selected := slices.DeleteFunc(slices.Collect(maps.Values(getSet())), func(lost *LostCreate) bool { return !isSelected(lost) })
+	slices.SortFunc(selected, func(left, right *LostCreate) int { return cmp.Compare(left.Inode, right.Inode) })
+	return selected
 }
 
-// MoveToDirectory makes lost, whose directory has been removed, a lost create in directory. It reports false if lost has ended.
-// That directory may be an unrelated one, so the first refusal ends it.
-func (creates *LostCreates) MoveToDirectory(lost *LostCreate, directory volume.InodeID) bool {
-	record := lost.CreateRecord
-	record.Name.Inode = directory
-	if !creates.remove(lost) {
+// listUnmarked returns the lost creates with pending marks that change key, which is a name or a listing.
+func (creates *LostCreates) listUnmarked(key volume.Key) []*LostCreate {
+	return creates.listLostCreates(func() lostCreateSet { return creates.unmarked },
+		func(lost *LostCreate) bool { return key == lost.Name || key == volume.ListingKey(lost.Name.Inode) })
+}
+
+func isHidden(lost *LostCreate) bool { return !lost.IsSuperseded }
+
+// ListHidden returns the lost creates that are not superseded.
+func (creates *LostCreates) ListHidden() []*LostCreate {
+	return creates.listLostCreates(func() lostCreateSet { return creates.byInode }, isHidden)
+}
+
+// ListByComponent returns the hidden creates that have name anywhere in their paths.
+func (creates *LostCreates) ListByComponent(name string) []*LostCreate {
+	return creates.listLostCreates(func() lostCreateSet { return creates.byComponent[name] }, isHidden)
+}
+
+// MayAffect reports whether a lost create can have name, or its placeholder there.
+func (creates *LostCreates) MayAffect(name volume.Key) bool {
+	if creates.count.Load() == 0 {
 		return false
 	}
-	creates.add(record, lost.Inode, false).isRefusedOnce.Store(true)
-	return true
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	return creates.byName[name] != nil || creates.byComponent[name.Name] != nil
 }
 
 func findLostCreate[Key comparable](creates *LostCreates, index map[Key]*LostCreate, key Key) *LostCreate {
@@ -173,81 +234,54 @@ func (creates *LostCreates) FindByHolder(inode volume.InodeID) *LostCreate {
 	return findLostCreate(creates, creates.byHolder, inode)
 }
 
+// FindByPlaceholder returns the lost create whose placeholder has the number inode, or nil.
+func (creates *LostCreates) FindByPlaceholder(inode volume.InodeID) *LostCreate {
+	return findLostCreate(creates, creates.byPlaceholder, inode)
+}
+
 // NoteHolder records that name holds inode, which is 0 if it is absent.
 func (creates *LostCreates) NoteHolder(name volume.Key, inode volume.InodeID) {
-	if creates.count.Load() == 0 {
-		return
-	}
-	creates.mu.Lock()
-	defer creates.mu.Unlock()
-	if lost := creates.byName[name]; lost != nil {
-		creates.setHolderLocked(lost, inode)
+	if lost := creates.FindByName(name); lost != nil && lost.holder != inode {
+		creates.update(lost.Inode, func(lost *LostCreate) { lost.holder, lost.IsSuperseded = inode, lost.IsSuperseded || inode != 0 })
 	}
 }
 
-// refuseListing follows a refused restoration of inode, or a move of the directory moved that has failed for its loss.
-// A program may go on with the files of a listing, and a lost create has none whose read could fail.
-func (creates *LostCreates) refuseListing(inode, moved volume.InodeID) {
-	creates.mu.Lock()
-	defer creates.mu.Unlock()
-	if lost := creates.byInode[inode]; lost != nil {
-		creates.refusedListings[lost.Name.Inode] = moved
-	}
+// MoveToDirectory makes lost a create in directory, which has the path of its removed one.
+func (creates *LostCreates) MoveToDirectory(lost *LostCreate, directory volume.InodeID) {
+	creates.update(lost.Inode, func(lost *LostCreate) { lost.Name.Inode = directory })
 }
 
-// allowListings undoes refuseListing for a caller that repeats the move.
-func (creates *LostCreates) allowListings(moved volume.InodeID) {
-	creates.mu.Lock()
-	defer creates.mu.Unlock()
-	maps.DeleteFunc(creates.refusedListings, func(_, refused volume.InodeID) bool { return refused == moved })
-}
-
-// CheckListing fails once after refuseListing.
-func (creates *LostCreates) CheckListing(directory volume.InodeID) error {
-	if creates.count.Load() == 0 {
-		return nil
+// GetPlaceholder returns the inode number of the placeholder of lost. That of the create may still be open as a regular file.
+func (table *Table) GetPlaceholder(ctx context.Context, lost *LostCreate) (volume.InodeID, error) {
+	if lost.Placeholder != 0 {
+		return lost.Placeholder, nil
 	}
-	creates.mu.Lock()
-	defer creates.mu.Unlock()
-	if creates.refusedListings[directory] == 0 {
-		return nil
+	session, _ := table.config.GetSession()
+	unused, err := session.NewInode(ctx, lost.Inode.Shard())
+	if err != nil {
+		return 0, err
 	}
-	delete(creates.refusedListings, directory)
-	return fmt.Errorf("a create in directory %d was lost, and the listing lacks its file", directory)
+	if updated := table.lostCreates.update(lost.Inode, func(lost *LostCreate) { lost.Placeholder = cmp.Or(lost.Placeholder, unused) }); updated != nil {
+		return updated.Placeholder, nil
+	}
+	return unused, nil
 }
 
 // noteCreate follows the client's own create of holder under the name of lost, which may be nil.
 func (table *Table) noteCreate(lost *LostCreate, holder volume.InodeID, continuesName bool) {
 	switch {
 	case lost == nil:
-	case !continuesName && lost.hasHadHolder.Load():
+	case !continuesName && lost.IsSuperseded:
 		table.EndLostCreate(lost)
 	default:
-		lost.isRefusedOnce.CompareAndSwap(false, !continuesName)
 		table.lostCreates.NoteHolder(lost.Name, holder)
 	}
-}
-
-// RefusePublication returns the error of a rename or link of the file under the name of lost, or nil if lost is nil.
-func (table *Table) RefusePublication(lost *LostCreate) error {
-	if lost != nil && lost.isRefusedOnce.Load() {
-		table.EndLostCreate(lost)
-	}
-	return lost.Err()
-}
-
-// Err returns nil for a nil receiver.
-func (lost *LostCreate) Err() error {
-	if lost == nil {
-		return nil
-	}
-	return fmt.Errorf("this client has lost a create of %q in directory %d", lost.Name.Name, lost.Name.Inode)
 }
 
 // EndLostCreate records that the client has replaced or removed the content under the name of lost, which may be nil.
 func (table *Table) EndLostCreate(lost *LostCreate) {
 	if lost != nil {
-		table.lostCreates.remove(lost)
+		table.lostCreates.remove(lost.Inode)
 		table.ForgetLoss(lost.Inode)
 	}
 }

@@ -3,7 +3,6 @@ package writeback
 import (
 	"cmp"
 	"context"
-	"errors"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/client/lostwrites"
@@ -65,6 +64,7 @@ func (file *File) getCreateRecordLocked() CreateRecord {
 func (table *Table) InheritLoss(inode volume.InodeID, state LossState) {
 	hasCreate := state.Create != CreateRecord{}
 	if hasCreate {
+		table.directories.addPath(state.Create)
 		table.lostCreates.add(state.Create, inode, state.IsUnsettled)
 	}
 	if !state.IsUnsettled && !state.HasUnsyncedLoss {
@@ -131,27 +131,52 @@ func (table *Table) sendMark(inode volume.InodeID, token uint64) error {
 	return err
 }
 
+func (lost *LostCreate) encodeName() *metapb.Create {
+	return &metapb.Create{Directory: uint64(lost.Name.Inode), Name: []byte(lost.Name.Name)}
+}
+
 // markLostCreate commits mark with the name of lost, and restores that create if the name is absent.
 func (table *Table) markLostCreate(session *router.Session, lost *LostCreate, mark *metapb.Write) error {
-	mark.LostCreate = &metapb.Create{Directory: uint64(lost.Name.Inode), Name: []byte(lost.Name.Name)}
+	mark.LostCreate = lost.encodeName()
 	result, err := table.executeWrite(context.Background(), session, mark)
-	switch errno := syscall.Errno(result.GetErrno()); {
-	case errno == syscall.ENOENT && mark.Fence != nil:
+	errno := syscall.Errno(result.GetErrno())
+	if err != nil && errno != syscall.ENOENT && errno != syscall.EEXIST && errno != syscall.EIDRM {
+		return err
+	}
+	if errno == syscall.ENOENT && mark.Fence != nil && !lost.IsSuperseded {
 		// After any refusal the shard keeps the name recorded as lost.
 		if result, err = table.restoreCreate(session, lost, mark.Fence); err != nil && result == nil {
 			return err
 		}
-		if err != nil && !errors.Is(err, syscall.EEXIST) {
-			table.lostCreates.refuseListing(lost.Inode, lost.Name.Inode)
-		}
-	case err != nil && errno != syscall.ENOENT && errno != syscall.EEXIST:
-		return err
+		errno = syscall.Errno(result.GetErrno())
 	}
-	if err == nil && result.GetInode() == mark.Inode {
-		table.lostCreates.remove(lost)
-	} else {
-		table.lostCreates.NoteHolder(lost.Name, volume.InodeID(result.GetInode()))
-		table.lostCreates.noteMark(lost)
+	holder := volume.InodeID(result.GetInode())
+	if err == nil && holder == lost.Inode {
+		table.lostCreates.remove(lost.Inode)
+		return nil
+	}
+	if lost = table.lostCreates.update(lost.Inode, func(lost *LostCreate) {
+		lost.holder, lost.IsMarkPending = holder, false
+		lost.IsSuperseded = lost.IsSuperseded || holder != 0 || errno == syscall.EEXIST || errno == syscall.EIDRM
+	}); lost != nil && !lost.IsSuperseded {
+		table.config.Logger.Error("a lost create cannot be restored; its path fails with EIO on this client until it is unlinked",
+			"path", lost.formatPath(), "directory", lost.Name.Inode, "error", cmp.Or(err, error(syscall.ESTALE)))
+	}
+	return nil
+}
+
+// RemovePlaceholders ends the hidden creates. Their shards then no longer mark the next file under those names.
+func (table *Table) RemovePlaceholders(ctx context.Context, hidden []*LostCreate) error {
+	for _, lost := range hidden {
+		session, err := table.config.GetSession()
+		if err != nil {
+			return err
+		}
+		result, err := table.executeWrite(ctx, session, &metapb.Write{Inode: uint64(lost.Inode), LostCreate: lost.encodeName()})
+		if err != nil && result == nil {
+			return err
+		}
+		table.EndLostCreate(lost)
 	}
 	return nil
 }
@@ -159,9 +184,8 @@ func (table *Table) markLostCreate(session *router.Session, lost *LostCreate, ma
 // restoreCreate creates the file of lost, empty and marked. fence is that of its lease. It returns as executeWrite does.
 func (table *Table) restoreCreate(session *router.Session, lost *LostCreate, fence *metapb.WriteFence) (*metapb.NamespaceResult, error) {
 	createInode := func(inode volume.InodeID) (*metapb.NamespaceResult, error) {
-		create := &metapb.Create{
-			Directory: uint64(lost.Name.Inode), Name: []byte(lost.Name.Name), Mode: lost.Mode, Uid: lost.UID, Gid: lost.GID, IsRestoration: true,
-		}
+		create := lost.encodeName()
+		create.Mode, create.Uid, create.Gid, create.IsRestoration, create.LostSession = lost.Mode, lost.UID, lost.GID, true, lost.Session
 		return table.executeWrite(context.Background(), session, &metapb.Write{Inode: uint64(inode), Create: create, Fence: fence, MarksLostWrites: true})
 	}
 	if result, err := createInode(lost.Inode); result != nil || err != nil {

@@ -78,6 +78,7 @@ type Table struct {
 	marks           *lostwrites.Marker
 	acceptedCreates acceptedCreateTable
 	lostCreates     *LostCreates
+	directories     *directoryNames
 	// isStopped is set by StopChanges, and closed is closed by Close.
 	isStopped atomic.Bool
 	closed    chan struct{}
@@ -104,6 +105,7 @@ func NewTable(config Config) *Table {
 		unsyncedLosses: make(map[volume.InodeID]*loss),
 		fences:         make(map[fenceKey]*pinFence),
 		lostCreates:    newLostCreates(),
+		directories:    newDirectoryNames(),
 		closed:         make(chan struct{}),
 	}
 	table.acceptedCreates.byKey, table.acceptedCreates.failures = map[volume.Key][]*commit{}, map[volume.InodeID]error{}

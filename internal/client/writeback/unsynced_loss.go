@@ -74,11 +74,10 @@ func (table *Table) ReportLosses() error {
 	return errors.Join(failures...)
 }
 
-// ReportLossesToDirectory precedes the move of the directory moved.
+// ReportLossesToDirectory precedes the move of a directory.
 // It fails if isInside holds for files that still lack writes, whose loss neither Sync nor this has reported.
-func (table *Table) ReportLossesToDirectory(ctx context.Context, moved volume.InodeID, isInside func(volume.InodeID) (bool, error)) error {
+func (table *Table) ReportLossesToDirectory(ctx context.Context, isInside func(volume.InodeID) (bool, error)) error {
 	var failure error
-	table.lostCreates.allowListings(moved)
 	losses := table.copyUnsyncedLosses()
 	for _, inode := range slices.Sorted(maps.Keys(losses)) {
 		lost := losses[inode]
@@ -97,7 +96,6 @@ func (table *Table) ReportLossesToDirectory(ctx context.Context, moved volume.In
 			table.forgetLoss(inode, lost)
 		} else {
 			failure = cmp.Or(failure, fmt.Errorf("buffered changes of inode %d in the directory were lost: %w", inode, lost.report()))
-			table.lostCreates.refuseListing(inode, moved)
 			defer lost.isReportedToDirectory.Store(true)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	MaxHandleCount = 1 << 20
 
 	tableName    = "kivo-handles"
-	tableVersion = 5
+	tableVersion = 6
 )
 
 // HandleTable records the open files of a mount in memory that the supervisor
@@ -82,12 +84,20 @@ type Slot struct {
 	pageDeadline atomic.Int64
 }
 
-// SlotName is the name of client.InheritedState.CreatedName, with its CreatedInode.
+// SlotName is the name of client.InheritedState.CreatedName, with the other fields of that create.
 type SlotName struct {
 	Mode, UID, GID uint32
+	Session        uint64
+	IsSuperseded   atomic.Bool
 
 	size  uint8
 	bytes [unix.NAME_MAX]byte
+	// A new path goes to the unused element of paths, so that a daemon that dies leaves a whole one.
+	pathIndex atomic.Uint32
+	paths     [2]struct {
+		size  uint16
+		bytes [volume.MaxDirectoryPathSize]byte
+	}
 }
 
 // Store must precede the store of Slot.CreateDirectory.
@@ -95,6 +105,21 @@ func (name *SlotName) Store(value string) { name.size = uint8(copy(name.bytes[:]
 
 // Load returns the value of the last Store.
 func (name *SlotName) Load() string { return string(name.bytes[:name.size]) }
+
+// StorePath replaces client.InheritedState.CreatedPath atomically. Calls must not be concurrent.
+func (name *SlotName) StorePath(value string) {
+	index := name.pathIndex.Load()
+	if current, unused := &name.paths[index], &name.paths[1-index]; string(current.bytes[:current.size]) != value {
+		unused.size = uint16(copy(unused.bytes[:], value))
+		name.pathIndex.Store(1 - index)
+	}
+}
+
+// LoadPath returns the value of the last StorePath.
+func (name *SlotName) LoadPath() string {
+	current := &name.paths[name.pathIndex.Load()]
+	return string(current.bytes[:current.size])
+}
 
 // NewHandleTable creates an empty table. Unused slots take no memory.
 func NewHandleTable() (*HandleTable, error) {

@@ -173,13 +173,13 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 		context.Session, context.Sequence, context.Predecessor = session, operation.Sequence, predecessor.GetNamespace()
 		context.QueuesIfBlocked, context.AcceptanceIndex = apply.entry.QueuesIfBlocked, operation.AcceptanceIndex
 		context.MayUndoRemoval, context.IsNameLost = apply.mayUndoRemoval(operation), apply.lostNames.hasName(kind.Namespace.GetWrite().GetCreate())
-		context.IsNameUnremoved, context.IsInodeCollected = apply.isNameUnremoved(kind.Namespace.GetWrite()), apply.isMarkOfCollectedFile(kind.Namespace.GetWrite())
+		context.NameHistory, context.IsInodeCollected = apply.getNameHistory(kind.Namespace.GetWrite()), apply.isMarkOfCollectedFile(kind.Namespace.GetWrite())
 		var isBlocked bool
 		result.Namespace, isBlocked = namespace.Apply(context, apply.store, kind.Namespace)
 		if apply.ExcludedInode = context.ExcludedInode; isBlocked {
 			return Blocked
 		}
-		apply.addLostName(kind.Namespace.GetWrite(), result.Namespace)
+		apply.updateLostName(kind.Namespace.GetWrite(), result.Namespace)
 	}
 	stored.add(apply.store, operation.Sequence, result)
 	apply.Operation = result
@@ -230,6 +230,7 @@ func (apply *application) applyCommand(command *metapb.Command) *metapb.CommandR
 func (apply *application) fence(session volume.SessionID) {
 	if !apply.IsFenced(session) {
 		apply.fenced.add(apply.store, session)
+		apply.addTombstone(getSessionKey(session))
 		apply.deleteSessionResults(apply.store, session)
 		namespace.PurgeSession(apply.store, session)
 	}

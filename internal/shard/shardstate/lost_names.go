@@ -47,12 +47,16 @@ func (names lostNameTable) removeName(store kv.Writer, name volume.Key) {
 	store.Delete(encodeNameKey(lostNamePrefix, name))
 }
 
-// addLostName records the name of write, if that is the mark of a lost create and has found the name absent.
-func (apply *application) addLostName(write *metapb.Write, result *metapb.NamespaceResult) {
-	if write.GetLostCreate() == nil || result.GetErrno() != uint32(syscall.ENOENT) || !namespace.IsLostCreateMark(apply.Version, write) {
+// updateLostName applies Write.lost_create if write has found that name absent.
+func (apply *application) updateLostName(write *metapb.Write, result *metapb.NamespaceResult) {
+	if write.GetLostCreate() == nil || result.GetErrno() != uint32(syscall.ENOENT) || !namespace.NamesLostCreate(apply.Version, write) {
 		return
 	}
 	names, name := apply.lostNames, getCreatedName(write.LostCreate)
+	if !write.MarksLostWrites {
+		names.removeName(apply.store, name)
+		return
+	}
 	if names[name] == 0 && len(names) == MaxLostNameCount {
 		names.removeName(apply.store, slices.MinFunc(slices.Collect(maps.Keys(names)), func(left, right volume.Key) int {
 			return cmp.Or(cmp.Compare(names[left], names[right]), volume.CompareKeys(left, right))

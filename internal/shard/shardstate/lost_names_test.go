@@ -127,6 +127,55 @@ func TestCreateOfVersion3TakesTheMarkOfALostName(t *testing.T) {
 	require.True(t, f.isMarked(f.applyWrite(&metapb.Write{Inode: f.index, Create: &metapb.Create{Directory: root, Name: []byte("name")}}).Inode))
 }
 
+func TestRemovedPlaceholderEndsItsLostName(t *testing.T) {
+	f := newFixture(t)
+	continuing := f.createInRoot("present", true)
+	f.markLostCreate("absent")
+	for _, name := range []string{"absent", "present"} {
+		f.applyWrite(&metapb.Write{Inode: lostInode, LostCreate: &metapb.Create{Directory: root, Name: []byte(name)}})
+	}
+	f.reloadState()
+	require.False(t, f.isMarked(continuing))
+	require.False(t, f.isMarked(f.createInRoot("absent", true)))
+}
+
+func TestTombstonesProveOnlyWhatTheirPeriodCovers(t *testing.T) {
+	const lostSession, region = 7, 2
+	steps := map[rune]func(*fixture){
+		'f': func(f *fixture) { f.apply(newFence(lostSession)) },
+		'e': func(f *fixture) {
+			expire := &metapb.Expire{Region: region, LastRenewalIndex: f.state.Regions.Get(region).LastRenewalIndex}
+			f.apply(&metapb.LogEntry{Kind: &metapb.LogEntry_Expire{Expire: expire}})
+			f.apply(&metapb.LogEntry{Region: region, Kind: &metapb.LogEntry_Join{Join: &metapb.Join{Generation: f.state.Regions.Get(region).Generation}}})
+		},
+		'p': func(f *fixture) {
+			for range shardstate.TombstoneRenewalCount {
+				f.apply(f.newRenewal(0, 0))
+			}
+		},
+		'r': func(f *fixture) { require.Zero(t, f.changeEntry("name", f.createInRoot("name", false), 0)) },
+		'o': func(f *fixture) { require.Zero(t, f.changeEntry("other", f.createInRoot("other", false), 0)) },
+	}
+	// a is the acceptance, f the fence of its session, e an expiry and p the end of its period. r removes the name, and o another.
+	for history, expected := range map[string]syscall.Errno{
+		"aefo": 0, "aoef": 0, "aeo": 0, "eafo": 0, "aefeo": 0, "epaefo": 0, "aefp": 0,
+		"aefr": syscall.EIDRM, "eafr": syscall.EIDRM,
+		"afre": syscall.ECANCELED, "aefpre": syscall.ECANCELED, "eafpre": syscall.ECANCELED, "aefop": syscall.ECANCELED, "aeprefo": syscall.ECANCELED,
+	} {
+		f, token := newFixture(t), uint64(0)
+		for _, step := range history {
+			if step == 'a' {
+				token = volume.GetFirstWriteToken(f.index)
+			} else {
+				steps[step](f)
+			}
+			f.reloadState()
+		}
+		create := &metapb.Create{Directory: root, Name: []byte("name"), IsRestoration: true, LostSession: lostSession}
+		require.EqualValues(t, expected, f.applyWrite(&metapb.Write{Inode: f.index, Create: create, Fence: &metapb.WriteFence{Token: token}}).Errno, history)
+	}
+}
+
 func TestRestorationUndoesNoRemoval(t *testing.T) {
 	f := newFixture(t)
 	restore := func(name string, token uint64) syscall.Errno {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// tombstonePrefix is the key of the tombstoneTable. With a directory and a name, it is that of the index of the name's removal.
-	// With an inode alone, it is that of the index of its deletion.
+	// With an inode alone, it is that of the index of its deletion. With a session and a slash, it is that of the index of its fence.
 	tombstonePrefix = kv.ShardBase + 15
 	// TombstoneRenewalCount is the length of a period of tombstones, in renewals of region leases while all regions are active: 30 s.
 	TombstoneRenewalCount = 360
@@ -34,6 +34,8 @@ type tombstoneTable struct {
 	RemainingRenewalCount uint64
 	// Count is at least the number of stored tombstones.
 	Count uint64
+	// StartIndex is the expiry that began the last period.
+	StartIndex uint64
 }
 
 func loadTombstoneTable(store kv.Reader) (table tombstoneTable, err error) {
@@ -69,32 +71,52 @@ func (apply *application) mayUndoRemoval(operation *metapb.Operation) bool {
 	case table.RemainingRenewalCount == 0:
 		return false
 	}
-	value, isFound := apply.store.Get(encodeNameKey(tombstonePrefix, getCreatedName(create)))
-	return isFound && binary.BigEndian.Uint64(value) > operation.AcceptanceIndex
+	return apply.getTombstoneIndex(getCreatedName(create)) > operation.AcceptanceIndex
 }
 
-// hasTombstone reports whether key, which is a name or an inode, has been removed in this period, after the lease of token was granted.
-func (apply *application) hasTombstone(key volume.Key, token uint64) bool {
-	value, isFound := kv.Get(apply.store, encodeNameKey(tombstonePrefix, key))
-	return isFound && volume.GetFirstWriteToken(binary.BigEndian.Uint64(value)) > token
+// getSessionKey returns the key of the tombstone of session. No name has a slash.
+func getSessionKey(session volume.SessionID) volume.Key {
+	return volume.NameKey(volume.InodeID(session), "/")
 }
 
-// isNameUnremoved reports whether write restores a create that an expiry has overtaken, and the tombstones show that its name has not been removed.
-func (apply *application) isNameUnremoved(write *metapb.Write) bool {
-	table, token := &apply.tombstones, write.GetFence().GetToken()
-	return write.GetCreate().GetIsRestoration() && table.RemainingRenewalCount > 0 && volume.GetFirstWriteToken(table.MinAcceptanceIndex) <= token &&
-		token < volume.GetFirstWriteToken(table.ExpiryIndex) && !apply.hasTombstone(getCreatedName(write.Create), token)
+// getTombstoneIndex returns 0 if key has no tombstone.
+func (apply *application) getTombstoneIndex(key volume.Key) uint64 {
+	if value, isFound := kv.Get(apply.store, encodeNameKey(tombstonePrefix, key)); isFound {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+// getNameHistory returns the history of the name that write restores.
+//
+// The absence of a tombstone is proof if no removal can have preceded the period. That holds if the period began before the acceptance,
+// or at the first expiry after it while the session of the create was not fenced. Until that expiry the create has either held its
+// name against all others, or has applied, and no file of an unfenced session is collected while its client has unfinished changes of it.
+func (apply *application) getNameHistory(write *metapb.Write) namespace.NameHistory {
+	if !write.GetCreate().GetIsRestoration() {
+		return namespace.NameHistoryUnknown
+	}
+	table, session := &apply.tombstones, volume.SessionID(write.Create.LostSession)
+	followsAcceptance := func(index uint64) bool { return volume.GetFirstWriteToken(index) > write.Fence.GetToken() }
+	wasUnfenced := session != 0 && (!apply.IsFenced(session) || apply.getTombstoneIndex(getSessionKey(session)) > table.StartIndex)
+	switch {
+	case followsAcceptance(apply.getTombstoneIndex(getCreatedName(write.Create))):
+		return namespace.NameRemoved
+	case table.RemainingRenewalCount > 0 && (!followsAcceptance(table.StartIndex) || wasUnfenced && !followsAcceptance(table.MinAcceptanceIndex)):
+		return namespace.NameUnremoved
+	}
+	return namespace.NameHistoryUnknown
 }
 
 // isMarkOfCollectedFile reports whether write is the mark of a create that has committed after all, and whose file has been deleted in this period.
 func (apply *application) isMarkOfCollectedFile(write *metapb.Write) bool {
-	return write.GetLostCreate() != nil && apply.hasTombstone(volume.InodeKey(volume.InodeID(write.Inode)), 0)
+	return write.GetLostCreate() != nil && apply.getTombstoneIndex(volume.InodeKey(volume.InodeID(write.Inode))) != 0
 }
 
-// addInodeTombstone follows the deletion of inode, whose name may have been removed before the period began.
-func (apply *application) addInodeTombstone(inode volume.InodeID) {
+// addTombstone has no effect between periods. That of an inode is needed because its name may have been removed before the period began.
+func (apply *application) addTombstone(key volume.Key) {
 	if table := &apply.tombstones; table.RemainingRenewalCount > 0 {
-		apply.store.Set(encodeNameKey(tombstonePrefix, volume.InodeKey(inode)), binary.BigEndian.AppendUint64(nil, apply.index))
+		apply.store.Set(encodeNameKey(tombstonePrefix, key), binary.BigEndian.AppendUint64(nil, apply.index))
 		table.Count++
 		table.save(apply.store)
 	}
@@ -106,6 +128,9 @@ func (apply *application) updateTombstones() {
 	isRenewal := apply.entry.GetRenew() != nil
 	switch {
 	case apply.entry.GetExpire() != nil && apply.Disposition == Applied && apply.Version.HasAcceptedCreates():
+		if table.RemainingRenewalCount == 0 {
+			table.StartIndex = apply.index
+		}
 		table.ExpiryIndex, table.RemainingRenewalCount = apply.index, TombstoneRenewalCount
 	case table.RemainingRenewalCount == 0:
 		if isRenewal && table.Count > 0 {
@@ -118,22 +143,18 @@ func (apply *application) updateTombstones() {
 		table.endPeriod()
 	case isRenewal:
 		table.RemainingRenewalCount--
-	case apply.entry.GetRelinquish() == nil: // The changes of a Relinquish are those of leases.
-		apply.addTombstones()
+	default:
+		apply.addNameTombstones()
 	}
 	if *table != previous {
 		table.save(apply.store)
 	}
 }
 
-func (apply *application) addTombstones() {
+func (apply *application) addNameTombstones() {
 	for _, change := range apply.Changes {
-		if change.Key.Kind != volume.KindName {
-			continue
-		}
-		if entry, _ := namespace.Lookup(apply.store, change.Key.Inode, change.Key.Name); entry.GetInode() == 0 {
-			apply.store.Set(encodeNameKey(tombstonePrefix, change.Key), binary.BigEndian.AppendUint64(nil, apply.index))
-			apply.tombstones.Count++
+		if change.Key.Kind == volume.KindName && namespace.HasRemoval(apply.store, change.Key, apply.index) {
+			apply.addTombstone(change.Key)
 		}
 	}
 }

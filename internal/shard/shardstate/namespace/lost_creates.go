@@ -5,6 +5,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
+	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -13,17 +14,20 @@ import (
 // without O_TRUNC or O_EXCL would have found its file. So the file that such an open creates continues the name, and takes the mark,
 // whichever applies first. Any other file under that name has replaced the lost content, and stays unmarked.
 
-// IsLostCreateMark reports whether write is only a mark, and names the create of its inode.
-func IsLostCreateMark(version volume.ClusterVersion, write *metapb.Write) bool {
-	return version.HasAcceptedCreates() && write.GetLostCreate() != nil && write.MarksLostWrites &&
+// NamesLostCreate reports whether write names the create of its inode, and is at most a mark.
+func NamesLostCreate(version volume.ClusterVersion, write *metapb.Write) bool {
+	return version.HasAcceptedCreates() && write.GetLostCreate() != nil &&
 		write.Create == nil && write.Writer == nil && write.Attributes == nil && write.AbandonedSequence == 0 && !changesContent(write)
 }
 
-// findContinuingFile returns the file that has continued the name of lost. It fails as described at Write.lost_create.
-func (m *mutation) findContinuingFile(lost *metapb.Create, result *metapb.NamespaceResult) (*inodeRecord, syscall.Errno) {
-	directory := volume.InodeID(lost.Directory)
+// findContinuingFile returns the file that has continued the name of write.LostCreate. It fails as described at Write.lost_create.
+func (m *mutation) findContinuingFile(write *metapb.Write, result *metapb.NamespaceResult) (*inodeRecord, syscall.Errno) {
+	lost, directory := write.LostCreate, volume.InodeID(write.LostCreate.Directory)
 	if posix.CheckName(lost.Name) != 0 || !m.isLocal(directory) {
 		return nil, syscall.EINVAL
+	}
+	if m.IsInodeCollected {
+		return nil, syscall.EIDRM
 	}
 	if checkDirectory(readInode(m.store, directory)) != 0 {
 		return nil, syscall.ESTALE
@@ -32,7 +36,7 @@ func (m *mutation) findContinuingFile(lost *metapb.Create, result *metapb.Namesp
 	if entry.Inode == 0 {
 		return nil, syscall.ENOENT
 	}
-	if entry.Origin == metapb.EntryOrigin_ENTRY_ORIGIN_CREATE {
+	if entry.Origin == metapb.EntryOrigin_ENTRY_ORIGIN_CREATE && write.MarksLostWrites {
 		if file := loadInode(m.store, volume.InodeID(entry.Inode)); file != nil && file.ContinuesName {
 			return file, 0
 		}
@@ -41,9 +45,33 @@ func (m *mutation) findContinuingFile(lost *metapb.Create, result *metapb.Namesp
 	return nil, syscall.EEXIST
 }
 
-// mayRestoreRemovedName applies Create.is_restoration.
-func (m *mutation) mayRestoreRemovedName(directory *inodeRecord, write *metapb.Write) bool {
-	return write.Create.IsRestoration && !m.IsNameUnremoved && volume.GetFirstWriteToken(directory.LastRemovalIndex) > write.Fence.GetToken()
+// NameHistory is what the tombstones show of a name since the acceptance of a lost create.
+type NameHistory uint8
+
+// The values of NameHistory.
+const (
+	NameHistoryUnknown NameHistory = iota
+	NameUnremoved
+	NameRemoved
+)
+
+// checkRestoration applies Create.is_restoration.
+func (m *mutation) checkRestoration(directory *inodeRecord, write *metapb.Write) syscall.Errno {
+	switch {
+	case !write.Create.IsRestoration || m.NameHistory == NameUnremoved:
+	case m.NameHistory == NameRemoved:
+		return syscall.EIDRM
+	case volume.GetFirstWriteToken(directory.LastRemovalIndex) > write.Fence.GetToken():
+		return syscall.ECANCELED
+	}
+	return 0
+}
+
+// HasRemoval reports whether the entry at index, which is the last one, has removed name.
+func HasRemoval(store kv.Reader, name volume.Key, index uint64) bool {
+	// The key of an absent name also changes with an intent on it.
+	directory := readInode(store, name.Inode)
+	return directory != nil && directory.LastRemovalIndex == index && loadEntry(store, name.Inode, name.Name).Inode == 0
 }
 
 // continueName applies Create.continues_name to the new file.

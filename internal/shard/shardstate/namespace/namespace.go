@@ -57,8 +57,10 @@ type Context struct {
 	MayUndoRemoval  bool
 	// IsNameLost is set if the name of the operation's create is recorded as lost; see Write.lost_create.
 	IsNameLost bool
-	// IsNameUnremoved is set for a restoration whose name has not been removed, and IsInodeCollected for the mark of a create whose file has been deleted.
-	IsNameUnremoved, IsInodeCollected bool
+	// IsInodeCollected is set for the mark of a create whose file has been deleted.
+	IsInodeCollected bool
+	// NameHistory is set for a restoration.
+	NameHistory NameHistory
 	// ExcludedInode is set by Apply if the sole writer of that inode has blocked a change.
 	ExcludedInode volume.InodeID
 	// QueuesIfBlocked makes a blocked operation a waiter.

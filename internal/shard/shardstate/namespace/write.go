@@ -160,8 +160,8 @@ func (m *mutation) findWriteTarget(write *metapb.Write, result *metapb.Namespace
 		return m.findCreateTarget(write, result)
 	}
 	file, errno := m.loadOperand(write.Inode)
-	if errno == syscall.ESTALE && IsLostCreateMark(m.Version, write) && !m.IsInodeCollected {
-		file, errno = m.findContinuingFile(write.LostCreate, result)
+	if errno == syscall.ESTALE && NamesLostCreate(m.Version, write) {
+		file, errno = m.findContinuingFile(write, result)
 	}
 	return writeTarget{file: file}, errno
 }
@@ -213,8 +213,8 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 		}
 		return writeTarget{file: file}, errno
 	}
-	if m.mayRestoreRemovedName(directory, write) {
-		return writeTarget{}, syscall.ECANCELED
+	if errno := m.checkRestoration(directory, write); errno != 0 {
+		return writeTarget{}, errno
 	}
 	if m.isInodeInUse(volume.InodeID(write.Inode)) {
 		return writeTarget{}, syscall.EINVAL

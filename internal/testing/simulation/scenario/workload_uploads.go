@@ -5,23 +5,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/testing/simulation/virtual"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// stalledUploadAge is the time after its open from which other actors create the name of an unpublished upload.
+// stalledUploadAge is the time after its open from which another actor interferes with an unpublished upload.
 const stalledUploadAge = 2 * time.Second
 
 // uploadWorkload is the publish workload with plain creates, each in a directory of its own actor, so that replicas accept them.
-// An upload has two parts, and ignores the close of the first. Other actors create the names of uploads that a fault has stalled.
+// An upload has two parts, and ignores the close of the first. It takes an absent name for a new upload.
+// If a fault has stalled one, another actor creates its name, creates and unlinks it, or removes its directory if that is empty.
 type uploadWorkload struct {
 	filePath, directoryPrefix string
 	fileSize                  int
@@ -31,6 +35,8 @@ type uploadWorkload struct {
 type upload struct {
 	path     string
 	openTime time.Duration
+	// isDisturbed is set once another actor interferes. isUnlinking and isUnlinked are set before and after its unlink.
+	isDisturbed, isUnlinking, isUnlinked bool
 }
 
 func newUploadWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
@@ -42,13 +48,9 @@ func newUploadWorkload(ctx context.Context, run *scenario, creator *client.Clien
 
 func (uploads *uploadWorkload) read(ctx context.Context, caller *actor) error {
 	if len(uploads.unpublished) > 0 && caller.timeout == 0 && rand.IntN(4) == 0 {
-		if stalled := pickRandom(virtual.GetRandom(), uploads.unpublished...); virtual.GetElapsed() > stalled.openTime+stalledUploadAge {
-			// Neither open changes the upload's own file.
-			file, err := caller.OpenFile(ctx, stalled.path, os.O_WRONLY|os.O_CREATE|pickRandom(virtual.GetRandom(), 0, os.O_EXCL), 0o644)
-			if err == nil {
-				err = file.Close()
-			}
-			if err != nil && !errors.Is(err, syscall.EEXIST) {
+		if stalled := pickRandom(virtual.GetRandom(), uploads.unpublished...); !stalled.isDisturbed && virtual.GetElapsed() > stalled.openTime+stalledUploadAge {
+			stalled.isDisturbed = true
+			if err := stalled.disturb(ctx, caller); err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
@@ -56,49 +58,113 @@ func (uploads *uploadWorkload) read(ctx context.Context, caller *actor) error {
 	return newRegisterReader(uploads.filePath, uploads.fileSize)(ctx, caller)
 }
 
-func (uploads *uploadWorkload) change(ctx context.Context, caller *actor) error {
-	directory := uploads.directoryPrefix + strings.ReplaceAll(caller.name, "/", "-")
-	if _, err := caller.Resolve(ctx, directory); errors.Is(err, syscall.ENOENT) {
-		if err := caller.Mkdir(ctx, directory, 0o755); err != nil && !errors.Is(err, syscall.EEXIST) {
-			return err
-		}
+func (started *upload) disturb(ctx context.Context, caller *actor) error {
+	if rand.IntN(2) == 0 {
+		return caller.Remove(ctx, path.Dir(started.path))
 	}
-	current := &operation{kind: kindWrite, value: caller.newValue()}
-	path, content := fmt.Sprint(directory, "/", current.value), encodeContent(current.value, uploads.fileSize)
-	if onUpload := caller.run.onUpload; onUpload != nil {
-		onUpload(caller.run.network.hosts[virtual.GetProcess().Name])
-	}
-	file, err := caller.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	// Neither open changes the upload's own file.
+	file, err := caller.OpenFile(ctx, started.path, os.O_WRONLY|os.O_CREATE|pickRandom(virtual.GetRandom(), 0, os.O_EXCL), 0o644)
 	if err != nil {
 		return err
 	}
-	started := &upload{path: path, openTime: virtual.GetElapsed()}
+	if err := file.Close(); err != nil || rand.IntN(2) == 0 {
+		return err
+	}
+	started.isUnlinking = true
+	err = caller.Remove(ctx, started.path)
+	started.isUnlinked = err == nil
+	return err
+}
+
+// openPart creates the directory of name, which other actors may remove while it is empty, and opens name with O_CREAT and flags.
+func openPart(ctx context.Context, caller *actor, name string, flags int) (*client.File, error) {
+	for {
+		if err := caller.MkdirAll(ctx, path.Dir(name), 0o755); err != nil && !errors.Is(err, syscall.EEXIST) {
+			return nil, err
+		}
+		if onUpload := caller.run.onUpload; onUpload != nil {
+			onUpload(caller.run.network.hosts[virtual.GetProcess().Name])
+		}
+		if file, err := caller.OpenFile(ctx, name, os.O_WRONLY|os.O_CREATE|flags, 0o644); !errors.Is(err, syscall.ENOENT) {
+			return file, err
+		}
+	}
+}
+
+func (uploads *uploadWorkload) change(ctx context.Context, caller *actor) error {
+	current := &operation{kind: kindWrite, value: caller.newValue()}
+	name := fmt.Sprint(uploads.directoryPrefix, strings.ReplaceAll(caller.name, "/", "-"), "/", current.value)
+	err := uploads.publishParts(ctx, caller, current, name)
+	if err == nil {
+		return nil
+	}
+	// A placeholder can be at the name or at its directory. The next attempt removes one that a fault leaves now.
+	if _, lookupErr := caller.Lstat(ctx, path.Dir(name)); errors.Is(lookupErr, writeback.ErrLostCreate) {
+		name = path.Dir(name)
+		caller.run.outcome.Counts["placeholder of a lost create"]++
+	}
+	_ = caller.Remove(ctx, name)
+	return err
+}
+
+func (uploads *uploadWorkload) publishParts(ctx context.Context, caller *actor, current *operation, name string) error {
+	file, err := openPart(ctx, caller, name, os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	started := &upload{path: name, openTime: virtual.GetElapsed()}
 	uploads.unpublished = append(uploads.unpublished, started)
 	defer func() {
 		uploads.unpublished = slices.DeleteFunc(uploads.unpublished, func(other *upload) bool { return other == started })
 	}()
-	firstSize := pickRandom(virtual.GetRandom(), len(content), len(content)/2)
+	content := encodeContent(current.value, uploads.fileSize)
+	firstSize, flags := pickRandom(virtual.GetRandom(), len(content), len(content)/2), os.O_APPEND
 	_, err = file.Write(content[:firstSize])
 	closeErr := file.Close()
 	if err != nil {
 		return err
 	}
 	if closeErr != nil {
-		waitForSession(ctx, caller, directory)
-		if attributes, err := caller.Resolve(ctx, path); errors.Is(err, syscall.ENOENT) || err == nil && attributes.Inode != file.Handle().Inode() {
-			caller.run.outcome.Counts["lost create without a file"]++
+		waitForSession(ctx, caller, uploads.filePath)
+		if started.isAbsentAfterLoss(ctx, caller, file.Handle().Inode()) {
+			flags = os.O_TRUNC
 		}
 	}
-	if err := appendContent(ctx, caller, path, content[firstSize:]); err != nil {
-		return err
+	if firstSize < len(content) {
+		if file, err = openPart(ctx, caller, name, flags); err != nil {
+			return err
+		}
+		_, err = file.Write(content[firstSize:])
+		if err = cmp.Or(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	// After that unlink, a local disk lacks the first part too.
+	if started.isUnlinking {
+		return syscall.EIO
 	}
 	return caller.record(current, func() error {
-		err := caller.Rename(ctx, path, uploads.filePath)
-		if errors.Is(err, syscall.ENOENT) && closeErr != nil {
-			return closeErr
+		err := caller.Rename(ctx, name, uploads.filePath)
+		if errors.Is(err, syscall.ENOENT) && started.isUnlinking {
+			return syscall.EIO
 		}
 		return err
 	})
+}
+
+// isAbsentAfterLoss takes a placeholder for an absent name, as PHP's file_exists does. It checks the answer against promises 9 and 10.
+func (started *upload) isAbsentAfterLoss(ctx context.Context, caller *actor, created client.Inode) bool {
+	wasUnlinked := started.isUnlinked
+	attributes, err := caller.Resolve(ctx, started.path)
+	switch {
+	case err == nil && wasUnlinked:
+		caller.run.reportViolation("%s has reappeared on %s after its unlink", started.path, caller.name)
+	case errors.Is(err, syscall.ENOENT) && !started.isUnlinking:
+		caller.run.reportViolation("%s is absent on %s, which has lost its create, although nobody has unlinked it", started.path, caller.name)
+	case err != nil || attributes.Inode != created:
+		caller.run.outcome.Counts["lost create without a file"]++
+	}
+	return errors.Is(err, syscall.ENOENT) || errors.Is(err, writeback.ErrLostCreate)
 }
 
 // partitionUpload cuts off the region of the next upload just before its create, until its lease or its session has expired.
@@ -124,24 +190,11 @@ func (injected *fault) partitionUpload() {
 	}
 }
 
-// waitForSession returns when caller can list directory again, or after recoveryTimeout.
-func waitForSession(ctx context.Context, caller *actor, directory string) {
+// waitForSession returns when caller can resolve name again, or after recoveryTimeout.
+func waitForSession(ctx context.Context, caller *actor, name string) {
 	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(recoveryTimeout / 100) {
-		if _, err := caller.ReadDir(ctx, directory); err == nil {
+		if _, err := caller.Resolve(ctx, name); err == nil {
 			return
 		}
 	}
-}
-
-// appendContent opens nothing if content is empty.
-func appendContent(ctx context.Context, caller *actor, path string, content []byte) error {
-	if len(content) == 0 {
-		return nil
-	}
-	file, err := caller.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	return cmp.Or(err, file.Close())
 }

@@ -1,0 +1,178 @@
+package client_test
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/testing/testcluster"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// requirePlaceholder requires that name is listed, and that each other use fails with EIO, also when it is repeated.
+func (c *testClient) requirePlaceholder(name string) {
+	c.t.Helper()
+	ctx, parent := c.t.Context(), path.Dir(name)
+	c.save("whole", []byte("whole"))
+	for range 2 {
+		require.Contains(c.t, c.listNames(parent), path.Base(name))
+		entry, err := c.Inodes().LookupName(ctx, c.stat(parent).Inode, path.Base(name))
+		require.NoError(c.t, err)
+		for call, err := range map[string]error{
+			"getattr":      getError(c.Inodes().GetAttributes(ctx, entry.Inode)),
+			"readlink":     getError(c.Inodes().ReadLink(ctx, entry.Inode)),
+			"lstat":        getError(c.Lstat(ctx, name)),
+			"walk":         getError(c.Lstat(ctx, name+"/child")),
+			"describe":     getError(c.Inodes().DescribeEntries(ctx, c.stat(parent).Inode, []string{path.Base(name)})),
+			"save":         c.WriteFile(ctx, name, nil, 0o644),
+			"mkdir":        c.Mkdir(ctx, name, 0o755),
+			"link":         c.Link(ctx, "whole", name),
+			"rename":       c.Rename(ctx, name, "published"),
+			"noreplace":    c.RenameWithFlags(ctx, "whole", name, client.RenameNoReplace),
+			"exchange":     c.RenameWithFlags(ctx, "whole", name, client.RenameExchange),
+			"move parent":  c.Rename(ctx, parent, "published"),
+			"move the top": c.Rename(ctx, strings.Split(name, "/")[0], "published"),
+		} {
+			require.Equal(c.t, syscall.EIO, client.GetErrno(err), "%s of %s", call, name)
+		}
+		_, _, err = c.Inodes().Create(ctx, c.stat(parent).Inode, path.Base(name), os.O_WRONLY|os.O_EXCL, client.NewInode{})
+		require.Equal(c.t, syscall.EIO, client.GetErrno(err))
+		require.ErrorIs(c.t, c.Remove(ctx, parent), syscall.ENOTEMPTY)
+	}
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+// inheritLate returns a client that takes over the lost creates of names when the tombstones have ended. It calls meanwhile before that.
+func inheritLate(cluster *testcluster.Cluster, europe *testClient, directory client.Inode, meanwhile func(), names ...string) *testClient {
+	t, states := europe.t, map[client.Inode]client.InheritedState{}
+	cluster.Partition("europe")
+	for _, file := range europe.createWithData(directory, names...) {
+		states[file.Inode()] = file.GetInheritedState()
+	}
+	time.Sleep(2 * volume.SessionTerm)
+	require.Error(t, europe.Close(t.Context()))
+	cluster.Heal("europe")
+	time.Sleep(time.Minute)
+	meanwhile()
+	successor := connectClient(t, cluster, "europe")
+	for inode, state := range states {
+		successor.Inodes().InheritFile(inode, state)
+	}
+	return successor
+}
+
+func TestCreateThatMayHaveBeenUnlinkedLeavesAPlaceholder(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		ctx, east, names := t.Context(), connectClient(t, cluster, "east"), []string{"replaced", "saved-elsewhere", "unlinked"}
+		successor := inheritLate(cluster, europe, directory, func() {
+			east.save("directory/unlinked", nil)
+			require.NoError(t, east.Remove(ctx, "directory/unlinked"))
+			// The tombstones of this expiry lack that removal.
+			cluster.Partition("west")
+			time.Sleep(2 * volume.LeaseTerm)
+			cluster.Heal("west")
+		}, names...)
+		for _, name := range names {
+			successor.requirePlaceholder("directory/" + name)
+		}
+		require.Equal(t, []string{"earlier"}, east.listNames("directory"))
+
+		require.NoError(t, successor.Rename(ctx, "whole", "directory/replaced"))
+		east.save("directory/saved-elsewhere", []byte("east"))
+		successor.requireContent("directory/saved-elsewhere", []byte("east"))
+		successor.requireUnpublishable("directory/saved-elsewhere")
+		successor.save("directory/saved-elsewhere", []byte("whole"))
+		require.NoError(t, successor.Remove(ctx, "directory/unlinked"))
+		successor.requireAbsent("directory/unlinked")
+		successor.appendSecondPart("directory/unlinked")
+		for _, name := range names {
+			require.NoError(t, successor.Rename(ctx, "directory/"+name, "published"), name)
+		}
+		require.NoError(t, successor.Rename(ctx, "directory", "moved"))
+	})
+}
+
+func TestPlaceholdersAreListedOnceAcrossPages(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		ctx, east, hidden := t.Context(), connectClient(t, cluster, "east"), []string{"0000", "1024", "1026", "1500"}
+		var expected []string
+		var files []client.NewFile
+		for index := range 1501 {
+			if expected = append(expected, fmt.Sprintf("%04d", index)); !slices.Contains(hidden, expected[index]) {
+				files = append(files, client.NewFile{Name: expected[index]})
+			}
+		}
+		successor := inheritLate(cluster, europe, directory, func() {
+			require.NoError(t, east.Remove(ctx, "directory/earlier"))
+			east.Inodes().CreateFiles(ctx, directory, files)
+		}, hidden...)
+		require.Equal(t, expected, successor.listNames("directory"))
+		require.NoError(t, successor.RemoveAll(ctx, "directory"))
+		require.Empty(t, successor.listNames("/"))
+	})
+}
+
+func TestPlaceholderFollowsThePathOfARemovedDirectory(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, _ client.Inode) {
+		ctx, east := t.Context(), connectClient(t, cluster, "east")
+		require.NoError(t, europe.Mkdir(ctx, "directory/old", 0o755))
+		directory := europe.makeOwnedDirectory("directory/old/b")
+		require.NoError(t, europe.Rename(ctx, "directory/old", "directory/a"))
+		endSessionDuringCreates(cluster, europe, directory, func() { require.NoError(t, east.RemoveAll(ctx, "directory/a")) }, "file", "second")
+		europe.requirePlaceholder("directory/a")
+		east.requireAbsent("directory/a")
+		for _, err := range []error{
+			getError(europe.Inodes().LookupName(ctx, directory, "file")), getError(europe.Inodes().OpenDirectory(directory).Read(ctx, 0, false)),
+		} {
+			require.Contains(t, []syscall.Errno{syscall.EIO, syscall.ESTALE}, client.GetErrno(err), "in the removed directory")
+		}
+
+		require.NoError(t, europe.Mkdir(ctx, "unrelated", 0o755))
+		europe.appendSecondPart("unrelated/file")
+		require.NoError(t, europe.Rename(ctx, "unrelated/file", "unrelated/a"))
+		require.NoError(t, europe.Rename(ctx, "unrelated", "a"))
+
+		require.NoError(t, east.Mkdir(ctx, "directory/a", 0o755))
+		europe.requirePlaceholder("directory/a/b")
+		require.NoError(t, east.Mkdir(ctx, "directory/a/b", 0o755))
+		east.appendSecondPart("directory/a/b/second")
+		europe.requirePlaceholder("directory/a/b/file")
+		europe.requireUnpublishable("directory/a/b/second")
+
+		require.NoError(t, east.Rename(ctx, "directory/a", "directory/c"))
+		europe.requirePlaceholder("directory/c/b/file")
+		europe.requireAbsent("directory/a")
+		require.NoError(t, east.RemoveAll(ctx, "directory/c"))
+		require.NoError(t, east.Symlink(ctx, "/a", "directory/c"))
+		europe.requirePlaceholder("directory/c")
+		require.NoError(t, europe.Remove(ctx, "directory/c"))
+		require.Equal(t, europe.stat("a").Inode, europe.stat("directory/c/.").Inode)
+	})
+}
+
+func TestCreateWaitsForItsCommitUnlessItsPathIsKnown(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		isUncommitted := func(creator *testClient, directory client.Inode, name string) bool {
+			return creator.createInode(directory, name, os.O_WRONLY).GetInheritedState().CreatedName.Directory != 0
+		}
+		other := connectClient(t, cluster, "europe")
+		require.False(t, isUncommitted(other, directory, "unknown"))
+		other.Inodes().AddRoot(directory)
+		require.True(t, isUncommitted(other, directory, "root"))
+
+		name := "directory"
+		for depth := range 4 {
+			name += "/" + strings.Repeat("x", volume.MaxNameSize)
+			require.Equal(t, depth < 3, isUncommitted(europe, europe.makeOwnedDirectory(name), "file"), "depth %d", depth)
+		}
+	})
+}
