@@ -17,6 +17,7 @@ import (
 var nonOperands = []string{
 	// These are no inode numbers, or the node overwrites them.
 	"Request.position", "WatchDirectory.after", "Operation.tenant", "GetUsage.tenant", "Transaction.tenant", "Attributes.tenant", "WriterUpdate.id",
+	"Create.lost_session",
 	// Apply only compares these with what an operand holds.
 	"Caller.approved_inodes", "ParentCheck.parent", "PathCheck.inode", "NameState.entry",
 	// Apply ignores the parent of a template, and accepts only the session's own chunks.
