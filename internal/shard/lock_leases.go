@@ -27,8 +27,10 @@ type lockLeaseState struct {
 	useTimes   map[volume.InodeID]time.Time
 	isYielding map[volume.InodeID]bool
 	// parked holds the requests that wait for a yield, or for the end of a freeze.
-	parked  []*call
-	history fileLockHistory
+	parked []*call
+	// isResumeDue is set by each entry that may end such a wait.
+	isResumeDue bool
+	history     fileLockHistory
 }
 
 func newLockLeaseState() lockLeaseState {
@@ -94,8 +96,11 @@ func (replica *Replica) endObsoleteLeases(now time.Time) {
 }
 
 func (replica *Replica) resumeLockLeases(now time.Time) {
+	if !replica.locks.isResumeDue {
+		return
+	}
 	parked := replica.locks.parked
-	replica.locks.parked = nil
+	replica.locks.parked, replica.locks.isResumeDue = nil, false
 	for _, current := range parked {
 		if !current.attachment.isAbandoned() {
 			replica.startLockLease(current, now)

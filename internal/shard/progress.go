@@ -115,7 +115,7 @@ func (state *progressExchange) observeApplied(entry *appliedEntry) {
 // isUrgent reports whether another region waits for what the next report will say.
 func (state *progressExchange) isUrgent() bool {
 	return state.isAwaited || slices.ContainsFunc(state.sent.GetBlockedIndexes(), func(index uint64) bool {
-		return index <= state.awaitedIndex && !state.subleases.IsBlocking(lease.Requirement{Index: index}, lease.Exemption{})
+		return index <= state.awaitedIndex && !state.subleases.IsIndexBlocked(index)
 	})
 }
 

@@ -216,7 +216,7 @@ func (release *releaseTable) isMet(requirement lease.Requirement, exemption leas
 
 // getConfirmedIndex returns the index up to which every entry has started its recalls.
 func (release *releaseTable) getConfirmedIndex(appliedIndex uint64) uint64 {
-	if release.subleases.IsBlocking(lease.Requirement{Index: release.restoredIndex}, lease.Exemption{}) {
+	if release.subleases.IsIndexBlocked(release.restoredIndex) {
 		return release.heldIndex
 	}
 	return appliedIndex

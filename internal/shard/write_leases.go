@@ -200,6 +200,8 @@ func (replica *Replica) updateWriteLeases(entry *appliedEntry) {
 	if command := entry.GetCommand(); command.GetFence() != nil || command.GetPurge() != nil || operation.GetLock().GetIsWithdrawal() || entry.GetExpire() != nil {
 		replica.endObsoleteLeases(entry.now)
 	}
+	// A namespace operation changes no delegation. If it deletes a file that a parked request names, the next renewal follows within 250 ms.
+	replica.locks.isResumeDue = replica.locks.isResumeDue || operation.GetNamespace() == nil
 	replica.observeLockRequest(entry)
 	replica.processTransfers(entry)
 	replica.observeForeignNames(entry)

@@ -46,14 +46,16 @@ type Recall struct {
 	OwnSequence uint64
 	StartTime   time.Time
 
-	holder         *Holder
+	holder *Holder
+	// session is that of holder. Every pass over the held answers reads it.
+	session        volume.SessionID
 	blockedIndexes []uint64
 	// renamedKeys are those of Keys that another session's rename has changed.
 	renamedKeys []volume.Key
 }
 
 // GetSession returns the session whose acknowledgement is outstanding.
-func (recall *Recall) GetSession() volume.SessionID { return recall.holder.client.GetSession() }
+func (recall *Recall) GetSession() volume.SessionID { return recall.session }
 
 // Recall invalidates keys at all their holders. The entry of cause is blocked
 // until these recalls, and earlier ones of the same keys, have finished.
@@ -142,6 +144,11 @@ func (table *Subleases) GetBlockedIndexes() []uint64 {
 	return listIndexes(table.recallsByIndex)
 }
 
+// IsIndexBlocked reports whether the entry at index waits for a recall.
+func (table *Subleases) IsIndexBlocked(index uint64) bool {
+	return len(table.recallsByIndex[index]) > 0
+}
+
 // IsBlocking reports whether requirement waits for a recall that exemption does not cover.
 func (table *Subleases) IsBlocking(requirement Requirement, exemption Exemption) bool {
 	isAwaited := func(recall *Recall) bool { return !exemption.covers(recall) }
@@ -170,8 +177,8 @@ func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cau
 	if table.resetIfExpired(holder, now) {
 		return
 	}
-	recall := &Recall{ID: holder.client.NextID(), Keys: keys[:0], StartTime: now, holder: holder}
-	if holder.client.GetSession() == cause.Session {
+	recall := &Recall{ID: holder.client.NextID(), Keys: keys[:0], StartTime: now, holder: holder, session: holder.client.GetSession()}
+	if recall.session == cause.Session {
 		recall.OwnSequence = cause.Sequence
 	}
 	for _, key := range keys {
