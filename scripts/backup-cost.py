@@ -53,16 +53,17 @@ class Benchmark:
 
     def time_command(self, label: str, amount: float, unit: str, cluster: Path, *arguments: object) -> None:
         environment = {"KIVO_CONFIG": str(cluster / "admin.yaml"), "KIVO_BACKUP_KEY": str(self.directory / "key")}
-        start_time = time.monotonic()
+        start_time, (start_cpu_seconds, start_disk_size) = time.monotonic(), read_machine_usage()
         with subprocess.Popen([self.kivo, "backup", *map(str, arguments), "--quiet", "--json"], env=environment, stdout=subprocess.PIPE) as process:
             assert process.stdout
             output = process.stdout.read()
             _, status, usage = os.wait4(process.pid, 0)
-        seconds = time.monotonic() - start_time
+        seconds, (cpu_seconds, disk_size) = time.monotonic() - start_time, read_machine_usage()
         if status != 0:
             raise RuntimeError(f"kivo backup {arguments} ended with wait status {status}")
         sent_size = json.loads(output).get("sent_bytes")
-        print(f"{label}: {seconds:.1f} s, {amount / seconds:,.0f} {unit}/s, CPU {usage.ru_utime + usage.ru_stime:.1f} s,",
+        print(f"{label}: {seconds:.1f} s, {amount / seconds:,.0f} {unit}/s, CPU {usage.ru_utime + usage.ru_stime:.1f} s",
+              f"of {cpu_seconds - start_cpu_seconds:.0f} s, disk {(disk_size - start_disk_size) / seconds / 1e6:,.0f} MB/s,",
               f"peak {usage.ru_maxrss / 1024:.0f} MiB" + (f", sent {sent_size / MEBIBYTE:.1f} MiB" if sent_size else ""), flush=True)
 
     def time_load(self, command: str, amount: float, unit: str, cluster: Path, *arguments: object) -> None:
@@ -104,6 +105,29 @@ class Benchmark:
             self.measure_round_trip(f"{arguments.large_mib:,} MiB", large_mb, "MB", source, target, "large")
 
 
+def read_machine_usage() -> tuple[float, int]:
+    """Returns the CPU seconds that the whole machine has used, and the bytes that it has written to disks."""
+    user, nice, system, _, _, interrupt, soft_interrupt = map(int, Path("/proc/stat").read_text().split()[1:8])
+    counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return (user + nice + system + interrupt + soft_interrupt) / os.sysconf("SC_CLK_TCK"), int(counters["pgpgout"]) * 1024
+
+
+def measure_disk(directory: Path, mebibyte_count: int) -> None:
+    """Prints the rate of three writers that sync every 8 MiB. The three nodes of a cluster share it."""
+    block = os.urandom(8 * MEBIBYTE)
+
+    def write_blocks(_: int) -> None:
+        with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+            for _ in range(mebibyte_count // 8):
+                file.write(block)
+                os.fdatasync(file.fileno())
+
+    start_time = time.monotonic()
+    with concurrent.futures.ThreadPoolExecutor(3) as executor:
+        list(executor.map(write_blocks, range(3)))
+    print(f"disk: {3 * mebibyte_count * MEBIBYTE / 1e6 / (time.monotonic() - start_time):,.0f} MB/s", flush=True)
+
+
 def write_random_file(path: Path, mebibyte_count: int) -> None:
     with path.open("wb") as file:
         for _ in range(mebibyte_count):
@@ -123,6 +147,7 @@ def main() -> None:
         if arguments.files > 0:
             benchmark.measure_changes(arguments.files, arguments.changes)
         if arguments.small_files > 0:
+            measure_disk(Path(name), arguments.large_mib // 2)
             benchmark.measure_rates(arguments)
 
 
