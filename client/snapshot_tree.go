@@ -80,8 +80,9 @@ func (snapshot *Snapshot) DescribeEntries(ctx context.Context, directory Inode, 
 // An inode with a LinkCount of 0 had been unlinked, and its removal was pending.
 func (snapshot *Snapshot) DescribeInodes(ctx context.Context, inodes []Inode) ([]*SnapshotInode, error) {
 	var indexesByShard [volume.MaxShardCount][]int
+	shardCount := len(snapshot.inodes.router.ClusterMap().GetShards())
 	for index, inode := range inodes {
-		if shard := volume.InodeID(inode).Shard(); inode != 0 && shard < volume.MaxShardCount {
+		if shard := volume.InodeID(inode).Shard(); inode != 0 && int(shard) < shardCount {
 			indexesByShard[shard] = append(indexesByShard[shard], index)
 		}
 	}

@@ -112,13 +112,21 @@ type backupOutput struct {
 	isJSON, isQuiet bool
 	progress        backup.Progress
 	startTime       time.Time
+	// damagedPaths is filled only with isJSON.
+	damagedPaths []string
 }
 
 func newBackupOutput(command *cobra.Command) *backupOutput {
-	output := &backupOutput{command: command, startTime: time.Now()}
+	output := &backupOutput{command: command, startTime: time.Now(), damagedPaths: []string{}}
 	command.Flags().BoolVar(&output.isJSON, "json", false, "print the result as JSON")
 	command.Flags().BoolVarP(&output.isQuiet, "quiet", "q", false, "print only errors")
 	return output
+}
+
+func (output *backupOutput) reportDamage(path string, err error) {
+	if output.command.PrintErrln(escapedError{fmt.Errorf("%s: %w", path, err)}); output.isJSON {
+		output.damagedPaths = append(output.damagedPaths, escapeText([]byte(path)))
+	}
 }
 
 func (output *backupOutput) getSeconds() float64 { return time.Since(output.startTime).Seconds() }
@@ -153,12 +161,15 @@ type backupSummary struct {
 	InodeCount uint64    `json:"inodes"`
 	Bytes      uint64    `json:"bytes"`
 	SentBytes  uint64    `json:"sent_bytes"`
+	// IsIncomplete is set if the volume was damaged. Only kivo backup create has the paths.
+	IsIncomplete bool     `json:"incomplete"`
+	DamagedPaths []string `json:"damaged,omitempty"`
 }
 
 func summarizeBackup(stored *backuppb.Backup) backupSummary {
 	return backupSummary{
 		Name: stored.Name, Time: time.Unix(0, stored.UnixNanoseconds).UTC().Truncate(time.Second),
-		InodeCount: stored.InodeCount, Bytes: stored.ByteCount, SentBytes: stored.SentSize,
+		InodeCount: stored.InodeCount, Bytes: stored.ByteCount, SentBytes: stored.SentSize, IsIncomplete: stored.IsIncomplete,
 	}
 }
 
@@ -179,10 +190,10 @@ func newBackupListCommand(options *repositoryOptions) *cobra.Command {
 				return printJSON(command, summaries)
 			}
 			table := newTable(command.OutOrStdout())
-			fmt.Fprintln(table, "NAME\tTIME\tINODES\tSIZE\tSENT")
+			fmt.Fprintln(table, "NAME\tTIME\tINODES\tSIZE\tSENT\tINCOMPLETE")
 			for _, summary := range summaries {
-				fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", summary.Name, summary.Time.Format(time.RFC3339), summary.InodeCount,
-					humanize.IBytes(summary.Bytes), humanize.IBytes(summary.SentBytes))
+				fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%t\n", summary.Name, summary.Time.Format(time.RFC3339), summary.InodeCount,
+					humanize.IBytes(summary.Bytes), humanize.IBytes(summary.SentBytes), summary.IsIncomplete)
 			}
 			if err = table.Flush(); catalog.Run != nil {
 				command.PrintErrln("A further backup is running, or was interrupted.")

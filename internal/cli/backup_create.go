@@ -32,7 +32,8 @@ func newBackupCreateCommand(global *globalOptions, options *repositoryOptions) *
 		Use:   "create",
 		Short: "Take a snapshot, and add it to the repository",
 		Long: `Take a snapshot, and send what the repository lacks of it. The snapshot stays until the next backup, which
-reads only what has changed since. An empty location becomes a repository. Run the same command again to resume.`,
+reads only what has changed since. An empty location becomes a repository. Run the same command again to resume.
+A path that is damaged in the volume is named and left out. The backup then has all other paths, and the exit status is 1.`,
 		Example: "  kivo backup create --config admin.yaml --key backup.key --repository s3://backups/kivo --s3-endpoint https://s3.example.com",
 		Args:    cobra.NoArgs,
 	}
@@ -102,14 +103,18 @@ func (create *backupCreateCommand) createBackup(ctx context.Context, target *rep
 	describe := func() string {
 		return fmt.Sprintf("%s, %s sent", output.describeReads(), humanize.IBytes(output.progress.StoredBytes.Load()))
 	}
+	create.OnDamage = output.reportDamage
 	var created *backuppb.Backup
-	if err := output.runWithProgress(describe, func() (err error) {
+	err = output.runWithProgress(describe, func() (err error) {
 		created, err = backup.Create(ctx, connection, target, create.CreateOptions, &output.progress)
 		return err
-	}); ctx.Err() != nil && err != nil {
+	})
+	if created == nil && ctx.Err() != nil {
 		return fmt.Errorf("stopped early, and running the command again resumes it: %w", context.Cause(ctx))
-	} else if err != nil {
+	} else if created == nil {
 		return err
 	}
-	return output.printResult(summarizeBackup(created), fmt.Sprintf("%s\nCreated backup %s.", describe(), created.Name))
+	summary := summarizeBackup(created)
+	summary.DamagedPaths = output.damagedPaths
+	return errors.Join(err, output.printResult(summary, fmt.Sprintf("%s\nCreated backup %s.", describe(), created.Name)))
 }

@@ -44,19 +44,13 @@ The exit status is 1 if any path is damaged. Nothing below a damaged directory c
 			if err != nil {
 				return err
 			}
-			damagedPaths := []string{}
-			reportDamage := func(path string, err error) {
-				if command.PrintErrln(escapedError{fmt.Errorf("%s: %w", path, err)}); output.isJSON {
-					damagedPaths = append(damagedPaths, escapeText([]byte(path)))
-				}
-			}
 			err = runWithHold(command, reader, func() error {
-				return output.runWithProgress(output.describeReads, func() error { return reader.Verify(command.Context(), &output.progress, reportDamage) })
+				return output.runWithProgress(output.describeReads, func() error { return reader.Verify(command.Context(), &output.progress, output.reportDamage) })
 			})
 			if err != nil && (!output.isJSON || !errors.Is(err, repository.ErrDamaged)) {
 				return err
 			}
-			summary := map[string]any{"name": reader.Name, "inodes": output.progress.Inodes.Load(), "bytes": output.progress.Bytes.Load(), "damaged": damagedPaths}
+			summary := map[string]any{"name": reader.Name, "inodes": output.progress.Inodes.Load(), "bytes": output.progress.Bytes.Load(), "damaged": output.damagedPaths}
 			return errors.Join(err, output.printResult(summary, fmt.Sprintf("%s\nBackup %s is intact.", output.describeReads(), reader.Name)))
 		})
 	}

@@ -128,7 +128,9 @@ type Backup struct {
 	InodeCount uint64 `protobuf:"varint,5,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
 	ByteCount  uint64 `protobuf:"varint,6,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// The bytes of the packs that its run wrote.
-	SentSize      uint64 `protobuf:"varint,7,opt,name=sent_size,json=sentSize,proto3" json:"sent_size,omitempty"`
+	SentSize uint64 `protobuf:"varint,7,opt,name=sent_size,json=sentSize,proto3" json:"sent_size,omitempty"`
+	// Its tree has a Record or a Piece with damage. The next run then compares all rows.
+	IsIncomplete  bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *Backup) GetSentSize() uint64 {
 		return x.SentSize
 	}
 	return 0
+}
+
+func (x *Backup) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // Run is an unfinished backup, whose process may be alive.
@@ -556,8 +565,10 @@ type Record struct {
 	// Of an inode, and of an entry that embeds its inode.
 	Attributes *Attributes `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// An extent has one. An entry that embeds a regular file has all of that file's, in order.
-	Pieces        []*Piece `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	Tenant        *Tenant  `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Pieces []*Piece `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Tenant *Tenant  `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Of an entry or a tenant: why the volume could not supply it. Nothing is restored from the record.
+	Damage        string `protobuf:"bytes,6,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +636,13 @@ func (x *Record) GetTenant() *Tenant {
 		return x.Tenant
 	}
 	return nil
+}
+
+func (x *Record) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
 }
 
 type Tenant struct {
@@ -833,7 +851,9 @@ type Piece struct {
 	Blob       *BlobReference `protobuf:"bytes,4,opt,name=blob,proto3" json:"blob,omitempty"`
 	BlobOffset uint32         `protobuf:"varint,5,opt,name=blob_offset,json=blobOffset,proto3" json:"blob_offset,omitempty"`
 	// Set with blob. Two pieces with the same content_id have the same bytes wherever they overlap.
-	ContentId     []byte `protobuf:"bytes,6,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	ContentId []byte `protobuf:"bytes,6,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	// Set in place of data, blob and content_id: why the volume could not supply the bytes.
+	Damage        string `protobuf:"bytes,7,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +930,13 @@ func (x *Piece) GetContentId() []byte {
 	return nil
 }
 
+func (x *Piece) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
 var File_internal_pb_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
@@ -925,7 +952,7 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"\x0flast_run_number\x18\x04 \x01(\x04R\rlastRunNumber\x12-\n" +
 	"\abackups\x18\x05 \x03(\v2\x13.kivo.backup.BackupR\abackups\x12\"\n" +
 	"\x03run\x18\x06 \x01(\v2\x10.kivo.backup.RunR\x03run\x12'\n" +
-	"\x05holds\x18\a \x03(\v2\x11.kivo.backup.HoldR\x05holds\"\xf9\x01\n" +
+	"\x05holds\x18\a \x03(\v2\x11.kivo.backup.HoldR\x05holds\"\x9e\x02\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10unix_nanoseconds\x18\x02 \x01(\x10R\x0funixNanoseconds\x12#\n" +
@@ -935,7 +962,8 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"inodeCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x06 \x01(\x04R\tbyteCount\x12\x1b\n" +
-	"\tsent_size\x18\a \x01(\x04R\bsentSize\"\xb8\x01\n" +
+	"\tsent_size\x18\a \x01(\x04R\bsentSize\x12#\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\"\xb8\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +
@@ -964,7 +992,7 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x03(\v2\x10.kivo.backup.RowR\x04rows\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdc\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x127\n" +
@@ -972,7 +1000,8 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"attributes\x18\x03 \x01(\v2\x17.kivo.backup.AttributesR\n" +
 	"attributes\x12*\n" +
 	"\x06pieces\x18\x04 \x03(\v2\x12.kivo.backup.PieceR\x06pieces\x12+\n" +
-	"\x06tenant\x18\x05 \x01(\v2\x13.kivo.backup.TenantR\x06tenant\"Z\n" +
+	"\x06tenant\x18\x05 \x01(\v2\x13.kivo.backup.TenantR\x06tenant\x12\x16\n" +
+	"\x06damage\x18\x06 \x01(\tR\x06damage\"Z\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +
@@ -994,7 +1023,7 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"\x12modify_nanoseconds\x18\n" +
 	" \x01(\rR\x11modifyNanoseconds\x12%\n" +
 	"\x0esymlink_target\x18\v \x01(\fR\rsymlinkTarget\x12(\n" +
-	"\x06xattrs\x18\f \x03(\v2\x10.kivo.backup.RowR\x06xattrs\"\xbb\x01\n" +
+	"\x06xattrs\x18\f \x03(\v2\x10.kivo.backup.RowR\x06xattrs\"\xd3\x01\n" +
 	"\x05Piece\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x12\n" +
@@ -1003,7 +1032,8 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"\vblob_offset\x18\x05 \x01(\rR\n" +
 	"blobOffset\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x06 \x01(\fR\tcontentIdB-Z+github.com/kivane/kivo/internal/pb/backuppbb\x06proto3"
+	"content_id\x18\x06 \x01(\fR\tcontentId\x12\x16\n" +
+	"\x06damage\x18\a \x01(\tR\x06damageB-Z+github.com/kivane/kivo/internal/pb/backuppbb\x06proto3"
 
 var (
 	file_internal_pb_backuppb_backup_proto_rawDescOnce sync.Once

@@ -67,6 +67,7 @@ func (m *Backup) CloneVT() *Backup {
 	r.InodeCount = m.InodeCount
 	r.ByteCount = m.ByteCount
 	r.SentSize = m.SentSize
+	r.IsIncomplete = m.IsIncomplete
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -203,6 +204,7 @@ func (m *Record) CloneVT() *Record {
 	r.Type = m.Type
 	r.Attributes = m.Attributes.CloneVT()
 	r.Tenant = m.Tenant.CloneVT()
+	r.Damage = m.Damage
 	if rhs := m.Pieces; rhs != nil {
 		tmpContainer := make([]*Piece, len(rhs))
 		for k, v := range rhs {
@@ -291,6 +293,7 @@ func (m *Piece) CloneVT() *Piece {
 	r.Length = m.Length
 	r.Blob = m.Blob.CloneVT()
 	r.BlobOffset = m.BlobOffset
+	r.Damage = m.Damage
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -431,6 +434,16 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsIncomplete {
+		i--
+		if m.IsIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.SentSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentSize))
@@ -799,6 +812,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Damage) > 0 {
+		i -= len(m.Damage)
+		copy(dAtA[i:], m.Damage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Damage)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Tenant != nil {
 		size, err := m.Tenant.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1027,6 +1047,13 @@ func (m *Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Damage) > 0 {
+		i -= len(m.Damage)
+		copy(dAtA[i:], m.Damage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Damage)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.ContentId) > 0 {
 		i -= len(m.ContentId)
 		copy(dAtA[i:], m.ContentId)
@@ -1137,6 +1164,9 @@ func (m *Backup) SizeVT() (n int) {
 	}
 	if m.SentSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentSize))
+	}
+	if m.IsIncomplete {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1281,6 +1311,10 @@ func (m *Record) SizeVT() (n int) {
 		l = m.Tenant.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Damage)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1379,6 +1413,10 @@ func (m *Piece) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlobOffset))
 	}
 	l = len(m.ContentId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Damage)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1833,6 +1871,26 @@ func (m *Backup) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2736,6 +2794,38 @@ func (m *Record) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Damage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3407,6 +3497,38 @@ func (m *Piece) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ContentId == nil {
 				m.ContentId = []byte{}
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Damage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

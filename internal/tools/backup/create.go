@@ -47,6 +47,8 @@ type CreateOptions struct {
 	CheckpointInterval time.Duration
 	// OnNotice, if not nil, is told how the run proceeds.
 	OnNotice func(message string)
+	// OnDamage, if not nil, is called for each path that the backup lacks. Its calls are serialized.
+	OnDamage func(path string, err error)
 }
 
 // creation is one run of Create.
@@ -62,10 +64,13 @@ type creation struct {
 	snapshotPrefix string
 	// baseSnapshotName is the snapshot whose tree run.Base is, if any. keptSnapshotName is that of the last backup.
 	baseSnapshotName, keptSnapshotName string
+	// isBaseIncomplete makes the run compare all rows, since the volume may have been repaired, and unchanged damage must be reported again.
+	isBaseIncomplete bool
 }
 
 // Create takes a snapshot, and adds it to the repository, which it creates in an empty store. The snapshot stays until the
-// next backup, which then reads only what has changed. connection needs an admin certificate.
+// next backup, which then reads only what has changed. connection needs an admin certificate. The backup is also
+// returned with ErrIncomplete.
 func Create(
 	ctx context.Context, connection *client.Client, target *repository.Repository, options CreateOptions, progress *Progress,
 ) (*backuppb.Backup, error) {
@@ -80,16 +85,18 @@ func Create(
 	snapshotName := fmt.Sprintf("%s%d-%08x", c.snapshotPrefix, c.run.Number, uint32(c.nonce))
 	created, err := c.writeBackup(ctx, snapshotName)
 
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	if err == nil {
 		c.keptSnapshotName = snapshotName
 	}
-	if _, deletionErr := c.deleteSnapshots(ctx); deletionErr != nil {
+	if _, deletionErr := c.deleteSnapshots(cleanupCtx); deletionErr != nil {
 		c.sendNotice("the next backup will delete the snapshots that are left: %v", deletionErr)
 	}
 	if err != nil {
-		return nil, c.explainFailure(ctx, err)
+		return nil, c.explainFailure(cleanupCtx, err)
+	} else if created.IsIncomplete {
+		return created, c.reportOmissions(ctx, created.Name)
 	}
 	return created, nil
 }
@@ -124,7 +131,7 @@ func (c *creation) startRun(catalog *backuppb.Catalog) error {
 	} else if !c.IsFull {
 		c.run.Base, c.baseSnapshotName = last.GetRoot(), last.GetSnapshotName()
 	}
-	catalog.Run = c.run
+	catalog.Run, c.isBaseIncomplete = c.run, last.GetIsIncomplete()
 	return nil
 }
 
@@ -157,18 +164,20 @@ func (c *creation) writeBackup(ctx context.Context, snapshotName string) (*backu
 		c.sendNotice("resuming an unfinished backup: comparing all files, and sending what it lacks")
 	case c.baseSnapshotName != "" && older == nil:
 		c.sendNotice("snapshot %s of the last backup has been deleted: comparing all files, and sending the difference", c.baseSnapshotName)
+	case c.baseSnapshotName != "" && c.isBaseIncomplete:
+		c.sendNotice("the last backup is incomplete: comparing all files, and sending the difference")
 	}
-	if c.baseSnapshotName == "" {
+	if c.baseSnapshotName == "" || c.isBaseIncomplete {
 		older = nil
 	}
-	root, err := c.writeTree(ctx, older, snapshot)
+	root, isIncomplete, err := c.writeTree(ctx, older, snapshot)
 	if err != nil {
 		return nil, err
 	}
 	created := &backuppb.Backup{
 		Name: fmt.Sprintf("%s-%d", snapshot.Time.UTC().Format(nameTimeLayout), c.run.Number), UnixNanoseconds: snapshot.Time.UnixNano(),
 		SnapshotName: snapshotName, Root: root, InodeCount: snapshot.InodeCount, ByteCount: snapshot.ByteCount,
-		SentSize: c.progress.StoredBytes.Load(),
+		SentSize: c.progress.StoredBytes.Load(), IsIncomplete: isIncomplete,
 	}
 	_, err = c.repository.UpdateCatalog(ctx, func(catalog *backuppb.Catalog) error {
 		if slices.ContainsFunc(catalog.Backups, func(stored *backuppb.Backup) bool { return stored.SnapshotName == snapshotName }) {
@@ -200,7 +209,7 @@ func (c *creation) saveCheckpoint(ctx context.Context, root *backuppb.BlobRefere
 }
 
 // writeTree returns the durable tree of snapshot. older is the snapshot whose tree the run's base is, or nil.
-func (c *creation) writeTree(ctx context.Context, older, snapshot *client.Snapshot) (_ *backuppb.BlobReference, err error) {
+func (c *creation) writeTree(ctx context.Context, older, snapshot *client.Snapshot) (_ *backuppb.BlobReference, isIncomplete bool, err error) {
 	base := tree{rowtree.NewReader(c.repository), c.run.Base}
 	writer := &treeWriter{
 		data: c.repository.NewPackWriter(c.run.Number, &c.progress.StoredBytes), pages: c.repository.NewPackWriter(c.run.Number, &c.progress.StoredBytes),
@@ -226,7 +235,7 @@ func (c *creation) writeTree(ctx context.Context, older, snapshot *client.Snapsh
 	if err = cmp.Or(writer.err, err); err == nil {
 		err = writer.applyBatch(ctx)
 	}
-	return writer.tree.root, err
+	return writer.tree.root, e.isIncomplete.Load(), err
 }
 
 // explainFailure also ends a run whose base is damaged, so that the next one does not resume from it.

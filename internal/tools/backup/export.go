@@ -2,10 +2,11 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
@@ -37,6 +38,10 @@ type exporter struct {
 	// Otherwise base is any tree, and every row is compared.
 	isIncremental bool
 	changed       []client.Inode
+	// relinked has those of changed, sorted, that have lost their parent or their last link.
+	relinked []client.Inode
+	// isIncomplete is set once a row has damage.
+	isIncomplete atomic.Bool
 
 	mu sync.Mutex
 	// nextRound has the inodes that this round has found, and nextLinked those of them that another entry may lead to again.
@@ -86,26 +91,14 @@ func (e *exporter) exportChanges(ctx context.Context, older *client.Snapshot) (e
 		return err
 	}
 	e.isIncremental = true
-	// An embedded file is in the directory that was its parent.
-	candidates := slices.Clone(e.changed)
-	err = e.runPages(e.changed, func(page []client.Inode) error {
-		described, err := older.DescribeInodes(ctx, page)
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		for _, inode := range described {
-			if inode != nil && !inode.IsDirectory() && inode.Parent != 0 {
-				candidates = append(candidates, inode.Parent)
-			}
-		}
-		return err
-	})
+	candidates, err := e.listCandidates(ctx, older)
 	if err != nil {
 		return err
 	}
 	// An inode without rows of its own is reached through its entry.
 	var firstRound []client.Inode
 	lookups := e.workers.NewGroup()
-	for _, inode := range sortInodes(candidates) {
+	for _, inode := range candidates {
 		lookups.Run(func() error {
 			row, err := e.base.rows.Get(ctx, e.base.root, makeKey(inode, kindInode))
 			e.mu.Lock()
@@ -121,6 +114,36 @@ func (e *exporter) exportChanges(ctx context.Context, older *client.Snapshot) (e
 	}
 	_, err = e.runRounds(ctx, sortInodes(firstRound))
 	return err
+}
+
+// listCandidates returns the sorted inodes whose rows may differ from those of older, and sets e.relinked. An embedded file
+// is in the directory that was its parent. In a damaged volume, the unchanged parent of a relinked inode still has an entry for it.
+func (e *exporter) listCandidates(ctx context.Context, older *client.Snapshot) ([]client.Inode, error) {
+	candidates := slices.Clone(e.changed)
+	err := e.runPages(e.changed, func(page []client.Inode) error {
+		before, err := older.DescribeInodes(ctx, page)
+		if err != nil {
+			return err
+		}
+		after, err := e.snapshot.DescribeInodes(ctx, page)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		for index, inode := range before {
+			if inode == nil {
+				continue
+			}
+			isRelinked := !isLinked(after[index]) || after[index].Parent != inode.Parent
+			if isRelinked {
+				e.relinked = append(e.relinked, inode.Inode)
+			}
+			if inode.Parent != 0 && (isRelinked || !inode.IsDirectory()) {
+				candidates = append(candidates, inode.Parent)
+			}
+		}
+		return err
+	})
+	slices.Sort(e.relinked)
+	return sortInodes(candidates), err
 }
 
 // runRounds exports the sorted inodes of round, and all that they lead to, each once. It returns all of those.
@@ -158,7 +181,7 @@ func (e *exporter) exportInodes(ctx context.Context, inodes []client.Inode) erro
 	tasks := e.workers.NewGroup()
 	for index, inode := range described {
 		tasks.Run(func() error {
-			if inode == nil || inode.LinkCount == 0 {
+			if !isLinked(inode) {
 				return e.deleteRows(ctx, inodes[index], kindInode, kindCount)
 			}
 			return e.exportInode(ctx, inode)
@@ -217,6 +240,8 @@ func (cursor *recordCursor) advance() { cursor.current, cursor.err, _ = cursor.n
 type changedEntry struct {
 	client.DirectoryEntry
 	old keyedRecord
+	// isRepeated is set if an earlier entry of the directory leads to the same subdirectory.
+	isRepeated bool
 }
 
 // exportEntries merges the listing of directory with its entries in the base.
@@ -224,6 +249,7 @@ func (e *exporter) exportEntries(ctx context.Context, directory *client.Snapshot
 	old, tasks := newRecordCursor(e.base.scanKind(ctx, directory.Inode, kindEntry)), e.workers.NewGroup()
 	defer old.stop()
 	var err error
+	isSubdirectory := map[client.Inode]bool{}
 	for afterName, isEnd := "", false; !isEnd && err == nil && tasks.GetError() == nil; {
 		var entries []client.DirectoryEntry
 		if entries, isEnd, err = e.snapshot.ReadDirectory(ctx, directory.Inode, afterName); err != nil {
@@ -234,7 +260,10 @@ func (e *exporter) exportEntries(ctx context.Context, directory *client.Snapshot
 			if afterName, err = entry.Name, e.deleteEntries(ctx, old, entry.Name); err != nil {
 				break
 			}
-			changed = e.compareEntry(changed, entry, old)
+			changed = e.compareEntry(changed, changedEntry{DirectoryEntry: entry, isRepeated: isSubdirectory[entry.Inode]}, old)
+			if entry.Type == syscall.S_IFDIR {
+				isSubdirectory[entry.Inode] = true
+			}
 		}
 		for page := range slices.Chunk(changed, pageSize) {
 			tasks.Run(func() error { return e.exportEntryPage(ctx, directory.Inode, page) })
@@ -260,19 +289,21 @@ func (e *exporter) deleteEntries(ctx context.Context, old *recordCursor, endName
 }
 
 // compareEntry appends entry to changed if its row may differ from that of old, and advances old past its name.
-func (e *exporter) compareEntry(changed []changedEntry, entry client.DirectoryEntry, old *recordCursor) []changedEntry {
+func (e *exporter) compareEntry(changed []changedEntry, entry changedEntry, old *recordCursor) []changedEntry {
 	record := old.current
 	if record.Record == nil || record.getName() != entry.Name {
-		return append(changed, changedEntry{DirectoryEntry: entry})
+		return append(changed, entry)
 	}
 	switch old.advance(); {
 	case client.Inode(record.Inode) != entry.Inode || record.Type != entry.Type:
-		return append(changed, changedEntry{DirectoryEntry: entry})
+		return append(changed, entry)
+	case entry.isRepeated || hasInode(e.relinked, entry.Inode):
 	case e.isIncremental && (record.Attributes == nil || !hasInode(e.changed, entry.Inode)):
 		// The first round has each changed inode with rows of its own.
 		return changed
 	}
-	return append(changed, changedEntry{entry, record})
+	entry.old = record
+	return append(changed, entry)
 }
 
 // isEmbeddable requires that the file is found through its parent, which is how exportChanges finds its entry.
@@ -293,10 +324,9 @@ func (e *exporter) exportEntryPage(ctx context.Context, directory client.Inode, 
 	var copies []pieceCopy
 	for index, entry := range entries {
 		inode, key := described[index], makeEntryKey(directory, entry.Name)
-		switch {
-		case inode == nil || inode.LinkCount == 0:
-			return fmt.Errorf("%q refers to inode %d, which the snapshot lacks: run 'kivo fsck'",
-				findPath(ctx, e.snapshot, directory)+"/"+entry.Name, entry.Inode)
+		switch damage := findEntryDamage(directory, entry, inode); {
+		case damage != "":
+			records[index] = e.newDamagedRecord(key, damage)
 		case isEmbeddable(inode, directory) && inode.HasAllExtents():
 			e.progress.Inodes.Add(1)
 			records[index] = newInodeRecord(key, inode)
@@ -313,18 +343,4 @@ func (e *exporter) exportEntryPage(ctx context.Context, directory client.Inode, 
 		return err
 	}
 	return e.writer.addRecords(ctx, records...)
-}
-
-// findPath returns a path of inode for an error message, or its number. The path of the root is empty.
-func findPath(ctx context.Context, snapshot *client.Snapshot, inode client.Inode) string {
-	if inode == client.RootInode {
-		return ""
-	}
-	if described, err := snapshot.Describe(ctx, inode); err == nil && described.Parent != 0 {
-		entries, _ := snapshot.ListDirectory(ctx, described.Parent)
-		if index := slices.IndexFunc(entries, func(entry client.DirectoryEntry) bool { return entry.Inode == inode }); index >= 0 {
-			return findPath(ctx, snapshot, described.Parent) + "/" + entries[index].Name
-		}
-	}
-	return fmt.Sprintf("<inode %d>", inode)
 }

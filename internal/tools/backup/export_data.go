@@ -178,16 +178,22 @@ func (e *exporter) copyBlob(ctx context.Context, copies []pieceCopy, size int) e
 	}
 	blob, err := e.writer.data.WriteBlob(ctx, data)
 	for _, source := range copies {
-		if source.piece.Data == nil {
+		if source.piece.Data == nil && source.piece.Damage == "" {
 			source.piece.Blob = blob
 		}
 	}
 	return err
 }
 
+// readPiece marks a piece whose chunk is damaged. It then has no content ID, so no later run reuses it.
 func (e *exporter) readPiece(ctx context.Context, source pieceCopy, buffer []byte) error {
-	if err := source.file.ReadExtent(ctx, source.extent, buffer); err != nil {
-		return fmt.Errorf("read %q at offset %d: %w", findPath(ctx, e.snapshot, source.inode), source.extent.Offset, err)
+	err := source.file.ReadExtent(ctx, source.extent, buffer)
+	if damage := findChunkDamage(err); damage != "" {
+		e.isIncomplete.Store(true)
+		source.piece.Damage, source.piece.Data, source.piece.ContentId = damage, nil, nil
+	} else if err != nil {
+		filePath, _ := findPath(ctx, e.snapshot, source.inode) // After an error it has the inode's number.
+		return fmt.Errorf("read %q at offset %d: %w", filePath, source.extent.Offset, err)
 	}
 	return nil
 }

@@ -66,8 +66,18 @@ func (file *File) listPieces(ctx context.Context, offset uint64) ([]*backuppb.Pi
 	return file.window[sort.Search(len(file.window), func(index int) bool { return getPieceEnd(file.window[index]) > offset }):], nil
 }
 
+func checkPiece(piece *backuppb.Piece) error {
+	if piece.Damage != "" {
+		return volumeDamageError(fmt.Sprintf("%s, at offset %d", piece.Damage, piece.Offset))
+	}
+	return nil
+}
+
 // readPiece returns the bytes of piece, which the caller must not modify.
 func (reader *Reader) readPiece(ctx context.Context, piece *backuppb.Piece) (_ []byte, err error) {
+	if err := checkPiece(piece); err != nil {
+		return nil, err
+	}
 	data := piece.Data
 	if piece.Blob != nil {
 		if data, err = reader.data.Get(ctx, piece.Blob); err != nil {

@@ -141,7 +141,9 @@ type Inode struct {
 // describeInode returns the inode that the record of an entry refers to.
 func (reader *Reader) describeInode(ctx context.Context, entry *backuppb.Record) (*Inode, error) {
 	inode := client.Inode(entry.Inode)
-	if entry.Attributes != nil {
+	if entry.Damage != "" {
+		return nil, volumeDamageError(entry.Damage)
+	} else if entry.Attributes != nil {
 		return &Inode{decodeAttributes(inode, entry.Attributes), true, entry.Pieces}, nil
 	}
 	record, err := reader.tree.getRecord(ctx, makeKey(inode, kindInode))

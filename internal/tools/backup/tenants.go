@@ -38,6 +38,7 @@ func (e *exporter) exportTenants(ctx context.Context, connection *client.Client)
 }
 
 func (e *exporter) exportTenant(ctx context.Context, tenant client.Tenant) error {
+	key := makeEntryKey(tenantDirectory, tenant.Name)
 	root, rootPath, err := e.snapshot.Resolve(ctx, tenant.Path)
 	if err != nil || root.Inode != tenant.Root {
 		// It has been moved or created since the snapshot.
@@ -45,13 +46,19 @@ func (e *exporter) exportTenant(ctx context.Context, tenant client.Tenant) error
 		if err != nil || described[0] == nil {
 			return err
 		}
-		if rootPath = cmp.Or(findPath(ctx, e.snapshot, tenant.Root), "/"); !strings.HasPrefix(rootPath, "/") {
-			return fmt.Errorf("cannot find the path of tenant %q beyond %q", tenant.Name, rootPath)
+		if rootPath, err = findPath(ctx, e.snapshot, tenant.Root); err != nil {
+			return fmt.Errorf("find the path of tenant %q: %w", tenant.Name, err)
+		}
+		if rootPath = cmp.Or(rootPath, "/"); !strings.HasPrefix(rootPath, "/") {
+			return e.writer.addRecords(ctx, e.newDamagedRecord(key, fmt.Sprintf("no path leads to its root, inode %d", tenant.Root)))
 		}
 	}
 	stored := &backuppb.Tenant{Path: []byte(rootPath), SizeLimit: tenant.Quota.Size, FileLimit: tenant.Quota.FileCount}
-	return e.writer.addRecords(ctx, keyedRecord{makeEntryKey(tenantDirectory, tenant.Name), &backuppb.Record{Tenant: stored}})
+	return e.writer.addRecords(ctx, keyedRecord{key, &backuppb.Record{Tenant: stored}})
 }
+
+// formatTenantPath stands for the path of a tenant whose record has damage.
+func formatTenantPath(name string) string { return "<tenant " + name + ">" }
 
 // RestoreTenants creates each tenant of the backup on its restored tree, unless the cluster has one of that name.
 // It calls onFailure concurrently, for each that it cannot create.
@@ -75,6 +82,10 @@ func (reader *Reader) RestoreTenants(ctx context.Context, connection *client.Cli
 		name, rootPath := record.getName(), string(record.Tenant.GetPath())
 		index, isFound := slices.BinarySearchFunc(existing, name, func(tenant client.Tenant, name string) int { return strings.Compare(tenant.Name, name) })
 		if isFound && existing[index].IsActive() {
+			continue
+		}
+		if record.Damage != "" {
+			onFailure(formatTenantPath(name), volumeDamageError(record.Damage))
 			continue
 		}
 		tasks.Run(func() error {

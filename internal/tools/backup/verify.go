@@ -20,23 +20,48 @@ type verifier struct {
 	*Reader
 	progress *Progress
 	workers  workers.Pool
+	// skipsData limits the check to rows.
+	skipsData bool
 
 	mu           sync.Mutex
 	onDamage     func(path string, err error)
 	damagedCount int
 }
 
+// newVerifier accepts a nil onDamage.
+func newVerifier(reader *Reader, progress *Progress, onDamage func(path string, err error)) *verifier {
+	return &verifier{Reader: reader, progress: progress, workers: workers.NewPool(verifyWorkerCount), onDamage: onDamage}
+}
+
 // Verify reads every inode and all data of the backup, and calls onDamage for each path that a restore would
 // fail on. Its calls are serialized. The error matches [repository.ErrDamaged] if there was any.
 func (reader *Reader) Verify(ctx context.Context, progress *Progress, onDamage func(path string, err error)) error {
-	v := &verifier{Reader: reader, progress: progress, workers: workers.NewPool(verifyWorkerCount), onDamage: onDamage}
-	if err := v.verifyEntry(ctx, "/", &backuppb.Record{Inode: uint64(client.RootInode)}); err != nil {
+	v := newVerifier(reader, progress, onDamage)
+	if err := v.verifyBackup(ctx); err != nil {
 		return err
 	}
 	if v.damagedCount > 0 {
 		return fmt.Errorf("%w: %d paths of %s cannot be restored", repository.ErrDamaged, v.damagedCount, reader.Name)
 	}
 	return nil
+}
+
+// verifyBackup returns no damage.
+func (v *verifier) verifyBackup(ctx context.Context) error {
+	root := &backuppb.Record{Inode: uint64(client.RootInode)}
+	if _, err := v.describeInode(ctx, root); err != nil {
+		return v.reportDamage("/", err)
+	}
+	for record, err := range v.tree.scanKind(ctx, tenantDirectory, kindEntry) {
+		tenantPath := "<tenants>"
+		if err == nil && record.Damage != "" {
+			tenantPath, err = formatTenantPath(record.getName()), volumeDamageError(record.Damage)
+		}
+		if err := v.reportDamage(tenantPath, err); err != nil {
+			return err
+		}
+	}
+	return v.verifyEntry(ctx, "/", root)
 }
 
 // reportDamage returns err, unless it is damage.
@@ -46,8 +71,9 @@ func (v *verifier) reportDamage(entryPath string, err error) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.damagedCount++
-	v.onDamage(entryPath, err)
+	if v.damagedCount++; v.onDamage != nil {
+		v.onDamage(entryPath, err)
+	}
 	return nil
 }
 
@@ -105,8 +131,13 @@ func (v *verifier) verifyFile(ctx context.Context, inode *Inode) error {
 		if len(pieces) == 0 {
 			return err
 		}
-		file.startReadAhead(ctx, pieces)
-		if _, err := v.readPiece(ctx, pieces[0]); err != nil {
+		if v.skipsData {
+			err = checkPiece(pieces[0])
+		} else {
+			file.startReadAhead(ctx, pieces)
+			_, err = v.readPiece(ctx, pieces[0])
+		}
+		if err != nil {
 			return err
 		}
 		v.progress.Bytes.Add(uint64(pieces[0].Length))

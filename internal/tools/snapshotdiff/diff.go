@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -187,11 +186,13 @@ func (s *side) addLinks(ctx context.Context, directory client.Inode, entries []c
 
 // addDescendants adds the entries of the linked directories that other lacks, level by level.
 func (s *side) addDescendants(ctx context.Context, other *client.Snapshot) error {
+	// A damaged snapshot can have several entries for a directory.
+	isListed := map[client.Inode]bool{}
 	for visitedCount := 0; visitedCount < len(s.links); {
 		var directories []client.Inode
 		for ; visitedCount < len(s.links) && len(directories) < batchSize; visitedCount++ {
-			if added := s.links[visitedCount]; added.Type == syscall.S_IFDIR {
-				directories = append(directories, added.Inode)
+			if added := s.links[visitedCount]; added.Type == syscall.S_IFDIR && !isListed[added.Inode] {
+				directories, isListed[added.Inode] = append(directories, added.Inode), true
 			}
 		}
 		inOther, err := other.DescribeInodes(ctx, directories)
@@ -205,7 +206,7 @@ func (s *side) addDescendants(ctx context.Context, other *client.Snapshot) error
 			}
 		}
 		if err := runConcurrently(ctx, unmatched, func(ctx context.Context, directory client.Inode) error {
-			entries, err := s.ListDirectory(ctx, directory)
+			entries, err := ListEntries(ctx, s.Snapshot, directory)
 			return cmp.Or(err, s.addLinks(ctx, directory, entries))
 		}); err != nil {
 			return err
@@ -245,7 +246,7 @@ func (c *comparison) listModifications(ctx context.Context) (changes []Change, _
 		if inode == client.RootInode {
 			changes = append(changes, Change{Kind: Modified, Path: "/", IsDirectory: true})
 		} else {
-			changes = append(changes, Change{Kind: Modified, Path: fmt.Sprintf("<inode %d>", inode)})
+			changes = append(changes, Change{Kind: Modified, Path: formatInode(inode)})
 		}
 	}
 	delete(c.modified, 0)
@@ -255,7 +256,7 @@ func (c *comparison) listModifications(ctx context.Context) (changes []Change, _
 		if err != nil {
 			return err
 		}
-		entries, err := c.to.ListDirectory(ctx, parent)
+		entries, err := ListEntries(ctx, c.to.Snapshot, parent)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, entry := range entries {

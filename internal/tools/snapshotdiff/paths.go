@@ -1,9 +1,12 @@
 package snapshotdiff
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -32,10 +35,20 @@ func newPathResolver(snapshot *client.Snapshot) *pathResolver {
 	}
 }
 
+// ListEntries is [client.Snapshot.ListDirectory] for an inode that a damaged snapshot may lack, or have as no directory. It then returns none.
+func ListEntries(ctx context.Context, snapshot *client.Snapshot, directory client.Inode) ([]client.DirectoryEntry, error) {
+	entries, err := snapshot.ListDirectory(ctx, directory)
+	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ESTALE) && !errors.Is(err, client.ErrSnapshotDeleted) {
+		return nil, nil
+	}
+	return entries, err
+}
+
+// setPath keeps the first path of a directory that has several entries.
 func (resolver *pathResolver) setPath(directory client.Inode, directoryPath string) {
 	resolver.mu.Lock()
 	defer resolver.mu.Unlock()
-	resolver.paths[directory] = directoryPath
+	resolver.paths[directory] = cmp.Or(resolver.paths[directory], directoryPath)
 }
 
 func (resolver *pathResolver) getKnownPath(directory client.Inode) string {
@@ -44,11 +57,20 @@ func (resolver *pathResolver) getKnownPath(directory client.Inode) string {
 	return resolver.paths[directory]
 }
 
-func (resolver *pathResolver) getPath(ctx context.Context, directory client.Inode) (string, error) {
+// formatInode stands for the path of an inode that no parent leads to.
+func formatInode(inode client.Inode) string { return fmt.Sprintf("<inode %d>", inode) }
+
+// getPath finds the path of directory, for which the calls for its descendants wait. In a damaged snapshot it can be among those.
+func (resolver *pathResolver) getPath(ctx context.Context, directory client.Inode, descendants ...client.Inode) (string, error) {
 	if known := resolver.getKnownPath(directory); known != "" {
 		return known, nil
 	}
-	described, err := resolver.snapshot.Describe(ctx, directory)
+	inodes, err := resolver.snapshot.DescribeInodes(ctx, []client.Inode{directory})
+	described := inodes[0]
+	if err != nil || !isLinked(described) || slices.Contains(descendants, directory) {
+		return formatInode(directory), err
+	}
+	parentPath, err := resolver.getPath(ctx, described.Parent, append(descendants, directory)...)
 	if err != nil {
 		return "", err
 	}
@@ -60,24 +82,17 @@ func (resolver *pathResolver) getPath(ctx context.Context, directory client.Inod
 	}
 	resolver.mu.Unlock()
 	if !isStarted {
-		listing.err = resolver.addSubdirectories(ctx, described.Parent)
+		listing.err = resolver.addSubdirectories(ctx, described.Parent, parentPath)
 		close(listing.done)
 	}
 	if <-listing.done; listing.err != nil {
 		return "", listing.err
 	}
-	if known := resolver.getKnownPath(directory); known != "" {
-		return known, nil
-	}
-	return "", fmt.Errorf("directory %d has no entry in its parent %d of snapshot %q", directory, described.Parent, resolver.snapshot.Name)
+	return cmp.Or(resolver.getKnownPath(directory), formatInode(directory)), nil
 }
 
-func (resolver *pathResolver) addSubdirectories(ctx context.Context, parent client.Inode) error {
-	parentPath, err := resolver.getPath(ctx, parent)
-	if err != nil {
-		return err
-	}
-	entries, err := resolver.snapshot.ListDirectory(ctx, parent)
+func (resolver *pathResolver) addSubdirectories(ctx context.Context, parent client.Inode, parentPath string) error {
+	entries, err := ListEntries(ctx, resolver.snapshot, parent)
 	for _, entry := range entries {
 		if entry.Type == syscall.S_IFDIR {
 			resolver.setPath(entry.Inode, path.Join(parentPath, entry.Name))

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,6 +112,12 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 	// The operands were checked, but a second mount or a concurrent move can still lead here.
 	if _, isDestination := t.destinationRoots.Load(source.getID()); isDestination {
 		return errIntoItself
+	}
+	// No path is checked in a snapshot, and a damaged one can have a cycle.
+	for ancestor := current.parent.copied; ancestor != nil && t.command == commandRestore; ancestor = ancestor.parent.copied {
+		if ancestor.source.id == current.source.id {
+			return fmt.Errorf("the directory is its own ancestor %s", ancestor.source.getPath())
+		}
 	}
 	children, err := source.listEntries(ctx, "")
 	if err != nil {
