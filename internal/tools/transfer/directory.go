@@ -222,7 +222,7 @@ func (t *transfer) copyPage(ctx context.Context, source directory, destination *
 // copyItems starts to copy at most pageSize items into destination. Small files share a batch.
 func (t *transfer) copyItems(ctx context.Context, destination *target, items []item) {
 	var batches sync.WaitGroup
-	var batch, newDirectories []item
+	var batch, compared, newDirectories []item
 	var batchSize uint64
 	// These may wait for the first name of a file, so they start only after all first names of items.
 	var dependents []item
@@ -250,11 +250,15 @@ func (t *transfer) copyItems(ctx context.Context, destination *target, items []i
 			if batch, batchSize = append(batch, current), batchSize+current.source.Size; batchSize >= maxBatchDataSize {
 				startBatch()
 			}
+		case t.ComparesContent && current.source.Size <= maxSmallFileSize && t.mayReuse(current):
+			compared = append(compared, current)
 		default:
 			t.spawn(&destination.changes, func() { t.copyFile(ctx, current) })
 		}
 	}
-	startBatch()
+	if startBatch(); len(compared) > 0 {
+		t.spawn(&destination.changes, func() { t.compareSmallFiles(ctx, compared) })
+	}
 	t.startDependents(ctx, dependents)
 	// Files go first, because the subdirectories of a directory without files are placed in other shards.
 	batches.Wait()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -46,7 +48,33 @@ func (t *transfer) isReusable(ctx context.Context, current item) (bool, error) {
 
 // copyFile makes the destination's name hold a copy of a non-directory.
 func (t *transfer) copyFile(ctx context.Context, current item) {
-	switch isReusable, err := t.isReusable(ctx, current); {
+	isReusable, err := t.isReusable(ctx, current)
+	t.finishComparison(ctx, current, isReusable, err)
+}
+
+// compareSmallFiles is copyFile for neighbours in the source. They share blobs in a backup,
+// which stay in its cache only if few pages are compared at a time, and each in order.
+func (t *transfer) compareSmallFiles(ctx context.Context, items []item) {
+	isReusable, failures := make([]bool, len(items)), make([]error, len(items))
+	t.comparedPages <- struct{}{}
+	var reads errgroup.Group
+	reads.SetLimit(maxBatchReadCount)
+	for index, current := range items {
+		reads.Go(func() error {
+			isReusable[index], failures[index] = t.isReusable(ctx, current)
+			return nil
+		})
+	}
+	_ = reads.Wait() // The errors are in failures.
+	<-t.comparedPages
+	for index, current := range items {
+		t.spawn(&current.parent.changes, func() { t.finishComparison(ctx, current, isReusable[index], failures[index]) })
+	}
+}
+
+// finishComparison continues copyFile with the results of isReusable.
+func (t *transfer) finishComparison(ctx context.Context, current item, isReusable bool, err error) {
+	switch {
 	case err != nil && !errors.Is(err, errUnstable):
 		t.finishFile(ctx, current, nil, err)
 	case isReusable:

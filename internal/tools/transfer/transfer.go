@@ -32,6 +32,8 @@ const (
 	maxShardPageCount = 8
 	// maxReadPageCount bounds the pages that are being read, in all shards.
 	maxReadPageCount = 32
+	// maxComparedPageCount bounds the pages whose small files are being compared.
+	maxComparedPageCount = 16
 	// maxFailureCount is the number of failed paths after which a run stops.
 	maxFailureCount = 1000
 )
@@ -111,6 +113,8 @@ type transfer struct {
 	abort    context.CancelCauseFunc
 	// workers has one element for each goroutine in progress.
 	workers chan struct{}
+	// comparedPages has one element for each page whose small files are being compared. Its holders wait for nothing but reads.
+	comparedPages chan struct{}
 	// memory and verifyMemory count bytes. They are apart, so that no small read queues behind a batch.
 	memory, verifyMemory *semaphore.Weighted
 	// blockMemory counts the buffers of large files. It is memory, unless the source has buffers of its own.
@@ -151,6 +155,7 @@ func runCommand(ctx context.Context, command command, options Options, progress 
 		Options: options, command: command, progress: progress, abort: abort, opened: map[string]directory{},
 		workers: make(chan struct{}, options.Parallelism-1), memory: semaphore.NewWeighted(maxBufferedSize),
 		verifyMemory: semaphore.NewWeighted(maxVerifiedSize), load: volumeLoad{reads: semaphore.NewWeighted(maxReadPageCount * pageSize)},
+		comparedPages: make(chan struct{}, min(options.Parallelism, maxComparedPageCount)),
 	}
 	t.blockMemory = t.memory
 	for shard := range t.load.shards {
