@@ -52,9 +52,9 @@
 //   - publish: publish: write, ignore the result of close, perhaps append a second part, and rename or link; or rename first. Rule:
 //     Linearizable; content is complete.
 //   - open-unlinked: unlinked: descriptors held for up to 20 s. Rule: Reads, writes and fsync keep working.
-//   - snapshots: save and spool, while a dev cluster takes a snapshot every --snapshot-interval and deletes random ones. Rule: After
+//   - snapshots: save, spool and replace, while a dev cluster takes a snapshot every --snapshot-interval and deletes random ones. Rule: After
 //     the run, each kept snapshot passes kivo fsck --snapshot, and its mount has every change from before its command, none from after
-//     it, none without an earlier one, and one name per job.
+//     it, none without an earlier one, one name per job, and the whole content of each file that was replaced since.
 //   - minority: all, and heartbeat: calls at a fixed rate, however many are blocked. Rule: A mount without a quorum saves nothing, and
 //     answers nothing after 3 s.
 //   - full-volume: all. Rule: At the limit of capacity, only operations that write file content get ENOSPC, and none 30 s after files

@@ -11,6 +11,7 @@ import (
 func checkSnapshots(finding *Finding, run *history.History) {
 	isObserved := func(o *operation) bool { return o.Workload == history.Save || o.Workload == history.Spool }
 	changes := filterOperations(filterOperations(run.Operations, isObserved), isKind(history.Write, history.Claim))
+	replacements := filterOperations(run.Operations, func(o *operation) bool { return o.Workload == history.Replace && o.Kind == history.Write })
 	if len(run.Snapshots) == 0 {
 		finding.Verdict = NotApplicable
 	}
@@ -36,6 +37,10 @@ func checkSnapshots(finding *Finding, run *history.History) {
 				}
 			}
 		}
+		for _, key := range slices.Sorted(maps.Keys(snapshot.ReplacedFiles)) {
+			writes := filterOperations(replacements, func(o *operation) bool { return o.Key == key })
+			checkReplacedFile(finding, key, snapshot.ReplacedFiles[key], writes, cut, latest)
+		}
 		for _, change := range absentChanges {
 			if change.Precedes(cut) {
 				finding.addViolation([]*operation{change, cut}, "a snapshot lacks a change that was acknowledged before the command")
@@ -47,6 +52,25 @@ func checkSnapshots(finding *Finding, run *history.History) {
 	// Without these workloads, only an unreadable snapshot says anything.
 	if len(changes) == 0 && finding.ViolationCount == 0 {
 		finding.Verdict = NotApplicable
+	}
+}
+
+// checkReplacedFile checks the content of key in a snapshot against its writes. The snapshot holds all that precedes latest.
+func checkReplacedFile(finding *Finding, key string, file history.Result, writes []*operation, cut, latest *operation) {
+	if file.Errno != "" || file.Damage != "" || len(file.Values) != 1 {
+		finding.addViolation([]*operation{cut}, "a snapshot has no complete content of %s: %s%s", key, file.Errno, file.Damage)
+		return
+	}
+	index := slices.IndexFunc(writes, func(write *operation) bool { return write.Value == file.Values[0] })
+	if index < 0 && file.Values[0] != history.InitialValue || index >= 0 && cut.Precedes(writes[index]) {
+		finding.addViolation([]*operation{cut}, "a snapshot has value %v in %s, which no earlier call wrote", file.Values[0], key)
+		return
+	}
+	for _, write := range writes {
+		if write.IsSuccessful() && write.Precedes(latest) && (index < 0 || writes[index].Precedes(write)) {
+			finding.addViolation([]*operation{write, cut, latest}, "a snapshot has value %v in %s, which had been replaced", file.Values[0], key)
+			return
+		}
 	}
 }
 

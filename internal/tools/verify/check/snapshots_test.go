@@ -20,6 +20,10 @@ func TestCheckSnapshotsFindsEachBrokenPromise(t *testing.T) {
 		newChange(history.Save, history.Write, "first", 3, 110),
 		newChange(history.Spool, history.Claim, history.SpoolQueue, 9, 120),
 		newChange(history.Save, history.Write, "after", 4, 210),
+		newChange(history.Replace, history.Write, "page", 5, 10),
+		newChange(history.Replace, history.Write, "page", 6, 20),
+		newChange(history.Replace, history.Write, "page", 7, 150),
+		newChange(history.Replace, history.Write, "page", 8, 210),
 	}
 	newFile := func(value history.Value) history.Result {
 		return history.Result{Values: []history.Value{value}, Size: 8}
@@ -37,11 +41,18 @@ func TestCheckSnapshotsFindsEachBrokenPromise(t *testing.T) {
 		{"without one that preceded it", func(s *history.Snapshot) { s.JobDirectories[9] = []string{"claimed/9"} }},
 		{"started after it was created", func(s *history.Snapshot) { s.Saves["after"] = history.Result{} }},
 		{"half of a rename", func(s *history.Snapshot) { s.JobDirectories[9] = []string{history.SpoolStaging, history.SpoolQueue} }},
+		{"", func(s *history.Snapshot) { s.ReplacedFiles["page"] = newFile(7) }},
+		{"had been replaced", func(s *history.Snapshot) { s.ReplacedFiles["page"] = newFile(5) }},
+		{"had been replaced", func(s *history.Snapshot) { s.ReplacedFiles["page"] = newFile(history.InitialValue) }},
+		{"no earlier call wrote", func(s *history.Snapshot) { s.ReplacedFiles["page"] = newFile(8) }},
+		{"no earlier call wrote", func(s *history.Snapshot) { s.ReplacedFiles["page"] = newFile(2) }},
+		{"no complete content", func(s *history.Snapshot) { s.ReplacedFiles["page"] = history.Result{Errno: "ENOENT"} }},
 		{"unreadable", func(s *history.Snapshot) { s.Error = "input/output error" }},
 	} {
 		snapshot := &history.Snapshot{
 			Start: 100, End: 200, Saves: map[string]history.Result{"before": newFile(2)},
 			JobDirectories: map[history.Value][]string{9: {history.SpoolQueue}},
+			ReplacedFiles:  map[string]history.Result{"page": newFile(6)},
 		}
 		test.change(snapshot)
 		finding := Finding{similarCounts: map[violationClass]int{}}

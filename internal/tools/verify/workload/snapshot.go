@@ -31,6 +31,14 @@ func ReadSnapshot(snapshot *history.Snapshot, runDirectory string) error {
 			snapshot.JobDirectories[history.Value(job)] = append(snapshot.JobDirectories[history.Value(job)], directory)
 		}
 	}
+	snapshot.ReplacedFiles = map[string]history.Result{}
+	for _, key := range replaceKeys {
+		var result history.Result
+		if err := inspectFile(&result, filepath.Join(runDirectory, string(history.Replace), key), MethodRead); err != nil {
+			return err
+		}
+		snapshot.ReplacedFiles[key] = result
+	}
 	saveDirectory := filepath.Join(runDirectory, string(history.Save))
 	writers, err := os.ReadDir(saveDirectory)
 	var reads errgroup.Group
