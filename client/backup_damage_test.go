@@ -183,6 +183,10 @@ func TestBackupOfDamagedVolumeHasAllOtherPaths(t *testing.T) {
 				source.writeFile("other", 100)
 				source.requireBackup(backup.CreateOptions{}, test.damagedPaths...)
 				source.requireBackup(backup.CreateOptions{IsFull: true}, test.damagedPaths...)
+				catalog, err := source.repository.ReadCatalog(t.Context())
+				require.NoError(t, err)
+				require.Len(t, catalog.Backups, 2)
+				require.False(t, catalog.Backups[0].IsIncomplete, "a prune keeps the newest complete backup")
 
 				after, err := source.admin.CreateSnapshot(t.Context(), "after")
 				require.NoError(t, err)

@@ -208,8 +208,8 @@ func newBackupPruneCommand(options *repositoryOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prune [--keep COUNT] [BACKUP...]",
 		Short: "Delete backups, and free the space that no other needs",
-		Long: `Delete the named backups, and with --keep all but the newest. Then free the space that no remaining backup
-needs. A backup that is being restored or verified stays. Other commands may run meanwhile.`,
+		Long: `Delete the named backups, and with --keep all but the newest and the newest complete one. Then free the space
+that no remaining backup needs. A backup that is being restored or verified stays. Other commands may run meanwhile.`,
 		Example: "  kivo backup prune --keep 30 --dry-run\n  kivo backup prune 20270110T090000Z-12",
 	}
 	output, selection := newBackupOutput(command), backup.PruneOptions{}

@@ -16,7 +16,7 @@ import (
 
 // PruneOptions select the backups to delete. Without any, Prune only frees space.
 type PruneOptions struct {
-	// KeepCount, unless it is 0, selects all but this many newest backups.
+	// KeepCount, unless it is 0, selects all but this many newest backups, and the newest one that is complete.
 	KeepCount int
 	Names     []string
 	IsDryRun  bool
@@ -43,8 +43,12 @@ func Prune(ctx context.Context, target *repository.Repository, options PruneOpti
 		}
 		selected = append(selected, stored.Name)
 	}
-	for index := 0; options.KeepCount > 0 && index < len(catalog.Backups)-options.KeepCount; index++ {
-		selected = append(selected, catalog.Backups[index].Name)
+	hasComplete := false
+	for index, stored := range slices.Backward(catalog.Backups) {
+		if options.KeepCount > 0 && index < len(catalog.Backups)-options.KeepCount && (hasComplete || stored.IsIncomplete) {
+			selected = append(selected, stored.Name)
+		}
+		hasComplete = hasComplete || !stored.IsIncomplete
 	}
 	slices.Sort(selected)
 	selected = slices.Compact(selected)
