@@ -59,8 +59,6 @@ func TestDeletedFileSurvivesCollectionAndRepairUntilItsSnapshotIsDeleted(t *test
 		poll.Cluster.WaitUntil(t, "the file is collected", func() bool {
 			return cluster.GetStatus().Snapshots.RetainedBytes >= int64(len(content))
 		})
-		// Each store sweeps a chunk 10 minutes after storing it. No simulation or run of kivo verify in CI lasts that long.
-		time.Sleep(11 * time.Minute)
 		for _, region := range []string{"west", "east"} {
 			cluster.Wipe(region)
 			cluster.Start(region)
