@@ -175,3 +175,39 @@ func TestRevocationEndsSessionOnEveryNodeWithRegionDown(t *testing.T) {
 		assert.Equal(t, "saved", string(content))
 	})
 }
+
+func TestRevocationFreesLockOfSilentClientBeforeItsSessionTerm(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		ctx, exclusive := t.Context(), client.Lock{Mode: client.LockModeExclusive, Owner: 1}
+		host := cluster.NewClientWithIdentity("west", pki.Identity{Role: pki.RoleClient, Name: "web"})
+		revoked, other := testclient.ConnectForFaults(t, testclient.GetOptions(cluster, host)), testclient.Connect(t, cluster, "east")
+		openHandle := func(connection *client.Client, path string) *client.Handle {
+			file, err := connection.OpenFile(ctx, path, os.O_RDWR|os.O_CREATE, 0o666)
+			require.NoError(t, err)
+			return file.Handle()
+		}
+		unlocked, dropped, waiter := openHandle(revoked, "unlocked"), openHandle(revoked, "dropped"), openHandle(revoked, "dropped")
+		require.NoError(t, unlocked.SetLock(ctx, exclusive, true))
+		require.NoError(t, dropped.SetLock(ctx, exclusive, true))
+		time.Sleep(2 * time.Second) // Virtual time, in which the client renews once.
+		host.Disconnect()
+
+		startTime := time.Now()
+		revocation := &controlpb.Revocation{CertificateId: host.Credentials.Identity().CertificateID}
+		change := &controlpb.AccessChange{Kind: &controlpb.AccessChange_Revoke{Revoke: revocation}}
+		_, err := controlpb.NewAccessAdminClient(dialNode(t, cluster.Admin(), 1)).ChangeAccess(ctx, change)
+		require.NoError(t, err)
+		for _, path := range []string{"unlocked", "dropped"} {
+			require.NoError(t, openHandle(other, path).SetLock(ctx, exclusive, true))
+		}
+		assert.Less(t, time.Since(startTime), 7500*time.Millisecond)
+
+		// The revoked client takes its session to be alive for 2 s more.
+		results := make(chan error, 2)
+		dropped.DropLocks()
+		go func() { results <- waiter.SetLock(ctx, client.Lock{Mode: client.LockModeExclusive, Owner: 2}, true) }()
+		go func() { results <- unlocked.SetLock(ctx, client.Lock{Owner: 1}, true) }()
+		assert.ErrorIs(t, <-results, syscall.EIO)
+		assert.ErrorIs(t, <-results, syscall.EIO)
+	})
+}

@@ -61,7 +61,7 @@ func (inodes *InodeClient) commitChanges(cutoff time.Time) {
 func (handle *Handle) commitGuardedChanges(ctx context.Context) error {
 	session := handle.inodes.router.Session()
 	handle.inodes.commitChanges(time.Now())
-	return cmp.Or(handle.Sync(context.WithoutCancel(ctx)), session.Err())
+	return cmp.Or(handle.Sync(context.WithoutCancel(ctx)), session.WaitForRenewal())
 }
 
 // checkLossSince fails if buffered changes of any file were lost after startTime.

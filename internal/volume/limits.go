@@ -28,4 +28,8 @@ const (
 	LeaseRenewalInterval = 250 * time.Millisecond
 	// SessionTerm is the duration of a client session without renewal.
 	SessionTerm = 10 * time.Second
+	// RevocationTerm replaces SessionTerm once the session's certificate is revoked. A client that is cut off cannot know that,
+	// so each completes lock calls only within RevocationTerm after it sent its last acknowledged renewal. It exceeds LeaseTerm
+	// plus the interval between renewals, so that such a client has no shard lease left either.
+	RevocationTerm = 6 * time.Second
 )

@@ -98,9 +98,11 @@ func (shard *fakeShard) notifyLocked(id volume.SessionID, event *metapb.LockEven
 	}
 }
 
-func (session *fakeSession) ID() volume.SessionID  { return session.id }
-func (session *fakeSession) Err() error            { return context.Cause(session.ctx) }
-func (session *fakeSession) Done() <-chan struct{} { return session.ctx.Done() }
+func (session *fakeSession) ID() volume.SessionID   { return session.id }
+func (session *fakeSession) Err() error             { return context.Cause(session.ctx) }
+func (session *fakeSession) Done() <-chan struct{}  { return session.ctx.Done() }
+func (session *fakeSession) IsRenewalOverdue() bool { return false }
+
 func (session *fakeSession) FollowsEviction() bool { return session.followsEviction }
 
 func (*fakeSession) Lease(volume.ShardID) *router.Lease { return nil }

@@ -44,6 +44,7 @@ var (
 type Session interface {
 	ID() volume.SessionID
 	Err() error
+	IsRenewalOverdue() bool
 	Done() <-chan struct{}
 	FollowsEviction() bool
 	Lease(shard volume.ShardID) *router.Lease
@@ -366,10 +367,12 @@ func (manager *Manager) reconcileLocked(table *table) {
 	now := time.Now()
 	table.dropInterruptedRequests(now)
 	isAlive := manager.isSessionAliveLocked()
-	if isAlive && table.grant != nil {
+	// While a renewal is overdue, another client may have the table's ranges.
+	isCurrent := isAlive && !manager.mu.session.IsRenewalOverdue()
+	if isCurrent && table.grant != nil {
 		manager.serveGrantLocked(table, now)
 	}
-	if isAlive && table.grant == nil && !manager.requestLeaseLocked(table) {
+	if isCurrent && table.grant == nil && !manager.requestLeaseLocked(table) {
 		if operation := table.reconcile(now); operation != nil {
 			manager.submitLocked(table, operation, nil)
 		}
@@ -377,7 +380,7 @@ func (manager *Manager) reconcileLocked(table *table) {
 	}
 	if table.isEmpty() {
 		manager.deleteTableLocked(table)
-	} else if isAlive && table.timer == nil && table.needsTimer(now) {
+	} else if isAlive && table.timer == nil && (!isCurrent || table.needsTimer(now)) {
 		table.timer = time.AfterFunc(checkInterval, func() {
 			manager.mu.Lock()
 			defer manager.mu.Unlock()

@@ -129,6 +129,21 @@ func (session *Session) Err() error {
 	return context.Cause(session.ctx)
 }
 
+// IsRenewalOverdue reports whether the cluster may have ended the session before Err can tell, because its certificate was revoked.
+// No lock call may complete meanwhile.
+func (session *Session) IsRenewalOverdue() bool {
+	now, deadline := time.Now(), session.origin.Add(time.Duration(session.deadline.Load())-volume.SessionTerm+volume.RevocationTerm)
+	return !now.Before(suspend.AdjustDeadline(deadline, volume.RevocationTerm, now))
+}
+
+// WaitForRenewal returns the result of Err once no renewal is overdue, or the session has ended.
+func (session *Session) WaitForRenewal() error {
+	for session.IsRenewalOverdue() && session.Err() == nil {
+		_ = wait.Sleep(session.ctx, tickInterval) // Err reports the end of ctx.
+	}
+	return session.Err()
+}
+
 // Lease returns the current lease of shard, or nil.
 func (session *Session) Lease(shard volume.ShardID) *Lease {
 	if int(shard) >= len(session.routes) {

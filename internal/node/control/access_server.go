@@ -14,6 +14,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // registryPollInterval is the period at which a node updates its guard, and closes the connections that the guard refuses.
@@ -71,10 +72,11 @@ func (server *peerServer) GetAccessRegistry(_ context.Context, request *controlp
 }
 
 // describeCaller returns the origin of the call that ctx belongs to.
-func describeCaller(ctx context.Context) *controlpb.Caller {
+func describeCaller(ctx context.Context, build *controlpb.ClientBuild) *controlpb.Caller {
 	identity := transport.PeerIdentity(ctx)
 	caller := &controlpb.Caller{
 		CertificateId: identity.CertificateID, CertificateName: []byte(identity.Name), Tenant: uint64(identity.Tenant), IsReadOnly: identity.IsReadOnly,
+		HasRevocationTerm: volume.ClusterVersion(build.GetSupportedVersion()).HasAccessControl(),
 	}
 	if origin, isCall := peer.FromContext(ctx); isCall {
 		caller.Address = origin.Addr.String()

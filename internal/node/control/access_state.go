@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"github.com/kivane/kivo/internal/node/access"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -42,4 +44,13 @@ func (state *state) applyAccessChange(store kv.Writer, change *controlpb.AccessC
 		}
 	}
 	return &controlpb.CommandResult{Registry: next}
+}
+
+// getExpiryDelay returns the time after its last renewal at which the session of record expires.
+func (state *state) getExpiryDelay(record *controlpb.SessionRecord) time.Duration {
+	caller := record.GetOpening().GetCaller()
+	if record.State == stateEvicted && caller.GetHasRevocationTerm() && access.CheckCaller(state.registry, caller) != nil {
+		return revokedExpiryDelay
+	}
+	return expiryDelay
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// expiryDelay is the session term plus the same relative clock margin as a lease has.
 	expiryDelay = volume.SessionTerm + volume.SessionTerm/(volume.LeaseTerm/volume.LeaseMargin)
+	// revokedExpiryDelay is expiryDelay for a session whose certificate is no longer accepted.
+	revokedExpiryDelay = volume.RevocationTerm + volume.RevocationTerm/(volume.LeaseTerm/volume.LeaseMargin)
 	// maintenanceInterval is the period of the checks for expiry and for the end of a collection round.
 	maintenanceInterval = 250 * time.Millisecond
 	// maxEndingBatchSize bounds the sessions that one entry fences or purges.
@@ -28,7 +30,7 @@ var errNotLeader = errors.New("this node does not lead the control log")
 // leader is the soft state of one term of leadership.
 //
 // A client may assume that its session lives for SessionTerm after it sent an
-// acknowledged renewal. Three rules keep that true. A leader acknowledges a renewal
+// acknowledged renewal, or for RevocationTerm if it has declared that. Three rules keep that true. A leader acknowledges a renewal
 // only once its entry has committed in its own term, and every replica restarts the
 // session's timer when it applies that entry. A leader reads the timers only after
 // it has applied all entries of earlier terms. And an expiry applies only in the term
@@ -164,7 +166,7 @@ func (leader *leader) markOverdueSessions() (overdue []uint64) {
 	maps.DeleteFunc(leader.builds, func(id volume.SessionID, _ *controlpb.ClientBuild) bool { return state.sessions[id] == nil })
 	maps.DeleteFunc(leader.loads, func(id volume.SessionID, _ *controlpb.ClientLoad) bool { return state.sessions[id] == nil })
 	for id, record := range state.sessions {
-		if isEnding(record) || !leader.isExpired[id] && leader.replica.mu.timers.getIdleDuration(id) < expiryDelay {
+		if isEnding(record) || !leader.isExpired[id] && leader.replica.mu.timers.getIdleDuration(id) < state.getExpiryDelay(record) {
 			continue
 		}
 		overdue = append(overdue, uint64(id))
