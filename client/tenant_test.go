@@ -487,3 +487,73 @@ func TestQuotaAddsNoTripToSave(t *testing.T) {
 		assert.InEpsilon(t, durations["plain"], durations["limited"], 0.05)
 	})
 }
+
+func TestClientThatIgnoresItsAllowanceWaitsAtOverdraftLimit(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const limit, maxOverdraft = 1 << 20, 4 << 30
+		ctx, admin := t.Context(), connectAdmin(t, cluster)
+		host := createTenant(t, cluster, admin, "blog", client.Quota{Size: limit})
+		require.NoError(t, admin.WriteFile(ctx, "blog/file", nil, 0o666))
+		raw, file := openRawStream(t, host), resolveInode(t, admin, "blog/file")
+		grow := func(size uint64) error {
+			write := &metapb.Write{Inode: uint64(file), TruncateSize: &size, Fence: &metapb.WriteFence{Token: 1 << 60, IsBuffered: true}}
+			return raw.execute(file, newRawWrite(write)).Result.Namespace.GetError()
+		}
+		require.NoError(t, grow(maxOverdraft))
+		result := make(chan error, 1)
+		go func() { result <- grow(maxOverdraft + limit + 1) }()
+		time.Sleep(volume.SessionTerm / 2) // Virtual time, in which the shares are divided again.
+		require.Empty(t, result)
+		usage, err := admin.Inodes().GetTenantUsage(ctx, file)
+		require.NoError(t, err)
+		assert.EqualValues(t, maxOverdraft, usage.UsedSize)
+
+		tenant, err := admin.FindTenant(ctx, "blog")
+		require.NoError(t, err)
+		_, err = admin.SetQuota(ctx, tenant, client.Quota{Size: 2 * maxOverdraft})
+		require.NoError(t, err)
+		assert.NoError(t, <-result, "the write is delayed and not lost")
+	})
+}
+
+func TestRollbackOfTruncationCannotExceedQuota(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const limit, chunkSize = 1 << 30, 100 << 10
+		ctx, admin := t.Context(), connectAdmin(t, cluster)
+		host := createTenant(t, cluster, admin, "blog", client.Quota{Size: limit})
+		require.NoError(t, admin.WriteFile(ctx, "blog/first", nil, 0o666))
+		require.NoError(t, admin.WriteFile(ctx, "blog/second", nil, 0o666))
+		raw, first, second := openRawStream(t, host), resolveInode(t, admin, "blog/first"), resolveInode(t, admin, "blog/second")
+		execute := func(write *metapb.Write) error {
+			return raw.execute(client.Inode(write.Inode), newRawWrite(write)).Result.Namespace.GetError()
+		}
+		require.NoError(t, execute(&metapb.Write{Inode: uint64(first), TruncateSize: new(uint64(limit))}))
+		chunk := &metapb.ChunkReference{Session: raw.opened.Token.Session, Counter: 1, Size: chunkSize, Inode: uint64(first)}
+		require.NoError(t, execute(&metapb.Write{
+			Inode: uint64(first), TruncateSize: new(uint64(0)),
+			Extents: []*metapb.Extent{{Length: chunkSize, Chunk: chunk}}, UnconfirmedChunks: []*metapb.ChunkReference{chunk},
+		}))
+		assert.Equal(t, syscall.EDQUOT, execute(&metapb.Write{Inode: uint64(second), TruncateSize: new(uint64(limit - chunkSize))}))
+		requireCleanFsck(t, cluster)
+	})
+}
+
+func TestFirstLimitIsExceededByAtMostOneAllowance(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const allowance, stride = 128 << 20, 16 << 20
+		ctx, admin := t.Context(), connectAdmin(t, cluster)
+		blog := testclient.ConnectWithOptions(t, testclient.GetOptions(cluster, createTenant(t, cluster, admin, "blog", client.Quota{})))
+		file, err := blog.OpenFile(ctx, "file", os.O_WRONLY|os.O_CREATE, 0o666)
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
+		inode := resolveInode(t, admin, "blog/file")
+		for size := int64(stride); size <= 4*allowance; size += stride {
+			_, err = file.WriteAt([]byte("a"), size-1)
+			require.NoError(t, err)
+		}
+		usage, err := admin.Inodes().GetTenantUsage(ctx, inode)
+		require.NoError(t, err)
+		assert.GreaterOrEqual(t, usage.UsedSize, uint64(3*allowance), "a limit that is set now meets at most one allowance of buffered growth")
+		require.NoError(t, file.Close())
+	})
+}

@@ -109,7 +109,7 @@ func setQuota(ctx context.Context, admin *client.Client, directoryPath string, e
 	if _, err := admin.FindTenant(ctx, name); err == nil || name == "" {
 		name = strings.TrimPrefix(fmt.Sprintf("%s-%x", name, root.Inode), "-")
 	}
-	return admin.CreateTenant(ctx, name, directoryPath, tenant.Quota)
+	return createTenantAndAwaitLeases(ctx, admin, name, directoryPath, tenant.Quota)
 }
 
 var nameSeparatorPattern = regexp.MustCompile(`[^A-Za-z0-9._]+`)

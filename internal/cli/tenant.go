@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/tools/transfer"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -132,8 +133,18 @@ func checkVolumePath(path string) error {
 }
 
 func createTenant(ctx context.Context, admin *client.Client, arguments []string) ([]client.Tenant, error) {
-	tenant, err := admin.CreateTenant(ctx, arguments[0], strings.TrimPrefix(arguments[1], transfer.VolumePrefix), client.Quota{})
+	tenant, err := createTenantAndAwaitLeases(ctx, admin, arguments[0], strings.TrimPrefix(arguments[1], transfer.VolumePrefix), client.Quota{})
 	return []client.Tenant{tenant}, err
+}
+
+// createTenantAndAwaitLeases returns once no mount can use a write lease from before the creation. Such a lease has no allowance.
+// The creation recalls it, and that of a mount that is cut off expires.
+func createTenantAndAwaitLeases(ctx context.Context, admin *client.Client, name, path string, quota client.Quota) (client.Tenant, error) {
+	tenant, err := admin.CreateTenant(ctx, name, path, quota)
+	if err != nil {
+		return tenant, err
+	}
+	return tenant, wait.Sleep(ctx, volume.LeaseTerm+volume.LeaseMargin)
 }
 
 func newTenantListCommand(global *globalOptions, parentName string) *cobra.Command {

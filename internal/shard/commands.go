@@ -55,7 +55,7 @@ func (replica *Replica) Locate(inode volume.InodeID) *metapb.Location {
 	recordInode, record := replica.state.Records.Find(chain)
 	location := &metapb.Location{Parent: uint64(parent), RecordInode: uint64(recordInode), Record: record, OwnerRegion: uint32(replica.state.GetOwner(chain))}
 	attributes, _ := namespace.GetAttributes(replica.store, inode)
-	if location.Tenant = attributes.GetTenant(); !isDirectory(attributes) {
+	if location.Tenant, location.Type = attributes.GetTenant(), attributes.GetMode()&syscall.S_IFMT; !isDirectory(attributes) {
 		chain = chain[1:]
 	}
 	for region := range volume.AllRegions.All() {

@@ -36,18 +36,18 @@ func (stream *TenantStream) isOwnNumber(inode uint64) bool {
 	return stream.ranges[volume.InodeID(inode).Range()]
 }
 
-// CheckRequest returns the refusal of request, or the inodes of other shards whose labels the node must verify first.
-func (stream *TenantStream) CheckRequest(request *metapb.Request) (refusal *metapb.Response, remoteInodes []uint64) {
+// CheckRequest returns the refusal of request, or the steps whose inodes, of other shards, the node must verify first.
+func (stream *TenantStream) CheckRequest(request *metapb.Request) (refusal *metapb.Response, remoteLinks []*metapb.EntryStep) {
 	shard, operation := volume.ShardID(request.Shard), request.GetOperation().GetNamespace()
 	isInvalid := func(nested *metapb.NamespaceOperation) bool {
-		return stream.takesForeignNumber(nested) || len(stream.listRemoteInodes(shard, nested.GetTransaction())) > 0
+		return stream.takesForeignNumber(nested) || len(listRemoteLinks(shard, nested.GetTransaction())) > 0
 	}
 	// A lease by name has no inode to check, and only clients of version 3 ask for one. A nested batch fails at apply.
 	if len(request.GetAcquireWriteLease().GetName()) > 0 || stream.takesForeignNumber(operation) ||
 		slices.ContainsFunc(operation.GetBatch().GetOperations(), isInvalid) {
 		return NewInvalidResponse(request, "the certificate of a tenant does not permit the request"), nil
 	}
-	return nil, stream.listRemoteInodes(shard, operation.GetTransaction())
+	return nil, listRemoteLinks(shard, operation.GetTransaction())
 }
 
 // takesForeignNumber reports whether operation creates an inode with a number that another session may use.
@@ -56,9 +56,9 @@ func (stream *TenantStream) takesForeignNumber(operation *metapb.NamespaceOperat
 	return write.GetCreate() != nil && !stream.isOwnNumber(write.Inode) || template != nil && !stream.isOwnNumber(template.Inode)
 }
 
-// listRemoteInodes returns the inodes of other shards that transaction gives an entry in shard, unless they are known to be the
-// tenant's. Their own shards check them too, but the client decides the outcome of its transaction, and could ignore that vote.
-func (stream *TenantStream) listRemoteInodes(shard volume.ShardID, transaction *metapb.Transaction) (inodes []uint64) {
+// listRemoteLinks returns the steps that give an existing inode of another shard an entry in shard, unless it loses one there.
+// Its own shard checks it too, but the client decides the outcome of its transaction, and could ignore that vote.
+func listRemoteLinks(shard volume.ShardID, transaction *metapb.Transaction) (links []*metapb.EntryStep) {
 	isLocal := func(inode uint64) bool { return volume.InodeID(inode).Shard() == shard }
 	steps := transaction.GetEntries()
 	steps = steps[:min(len(steps), posix.MaxEntryStepCount)]
@@ -67,14 +67,15 @@ func (stream *TenantStream) listRemoteInodes(shard volume.ShardID, transaction *
 		hasLocalEntry := func(other *metapb.EntryStep) bool {
 			return other.GetExpectedInode() == inode && isLocal(other.GetDirectory())
 		}
-		if inode != 0 && isLocal(step.GetDirectory()) && !isLocal(inode) && !stream.isOwnNumber(inode) && !slices.ContainsFunc(steps, hasLocalEntry) {
-			inodes = append(inodes, inode)
+		isNew := inode == transaction.NewInode.GetInode()
+		if inode != 0 && isLocal(step.GetDirectory()) && !isLocal(inode) && !isNew && !slices.ContainsFunc(steps, hasLocalEntry) {
+			links = append(links, step)
 		}
 	}
-	return inodes
+	return links
 }
 
-// SubstituteRefusal makes a transaction fail whose remote inode is missing or foreign. The refusal goes through the log, because
+// SubstituteRefusal makes a transaction fail whose remote inode is missing, foreign or of another type. The refusal goes through the log, because
 // request may repeat an operation that has applied. A rename is planned again, since its source may have changed.
 func SubstituteRefusal(request *metapb.Request) {
 	operation, errno := request.GetOperation().GetNamespace(), syscall.ENOENT

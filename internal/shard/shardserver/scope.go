@@ -35,19 +35,19 @@ func (host *Host) newStreamScope(ctx context.Context, session volume.SessionID) 
 // admitRequest applies the scope of the stream's certificate. If it reports false, it answers or enqueues request by itself.
 func (stream *clientStream) admitRequest(attachment *driver.Attachment, request *metapb.Request) bool {
 	var refusal *metapb.Response
-	var remoteInodes []uint64
+	var remoteLinks []*metapb.EntryStep
 	switch {
 	case !stream.scope.CanRead:
 		refusal = scope.NewInvalidResponse(request, "the certificate permits no request")
 	case !stream.scope.CanWrite:
 		refusal = scope.RefuseChange(request)
 	case stream.scope.tenant != nil:
-		refusal, remoteInodes = stream.scope.tenant.CheckRequest(request)
+		refusal, remoteLinks = stream.scope.tenant.CheckRequest(request)
 	}
-	if len(remoteInodes) > 0 {
+	if len(remoteLinks) > 0 {
 		select {
 		case stream.scope.verifications <- struct{}{}:
-			go stream.verifyRemoteInodes(attachment, request, remoteInodes)
+			go stream.verifyRemoteInodes(attachment, request, remoteLinks)
 			return false
 		default:
 			refusal = &metapb.Response{Id: request.Id, Status: metapb.Status_STATUS_UNAVAILABLE}
@@ -59,12 +59,14 @@ func (stream *clientStream) admitRequest(attachment *driver.Attachment, request 
 	return refusal == nil
 }
 
-// verifyRemoteInodes enqueues request once it knows whether inodes are the tenant's. An active tenant's label never changes, so a
-// replica that lags can prove it. Later operations may pass this one, as they may pass any that is blocked.
-func (stream *clientStream) verifyRemoteInodes(attachment *driver.Attachment, request *metapb.Request, inodes []uint64) {
+// verifyRemoteInodes enqueues request once it knows whether the inodes of links exist, are the tenant's and have those types.
+// A label and a type never change, so a replica that lags can prove them.
+// Later operations may pass this one, as they may pass any that is blocked.
+func (stream *clientStream) verifyRemoteInodes(attachment *driver.Attachment, request *metapb.Request, links []*metapb.EntryStep) {
 	defer func() { <-stream.scope.verifications }()
 	host, tenant := stream.host, uint64(stream.scope.Tenant)
-	for _, inode := range inodes {
+	for _, link := range links {
+		inode := link.Inode
 		var location *metapb.Location
 		var err error
 		for _, isCurrent := range []bool{false, true} {
@@ -75,7 +77,7 @@ func (stream *clientStream) verifyRemoteInodes(attachment *driver.Attachment, re
 		if err != nil {
 			return // locate retries until the stream ends.
 		}
-		if location.GetTenant() != tenant {
+		if location.GetTenant() != tenant || location.Type != link.Type {
 			scope.SubstituteRefusal(request)
 			break
 		}

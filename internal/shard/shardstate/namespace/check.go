@@ -206,6 +206,7 @@ func (c *checker) checkLinks(record *inodeRecord, links []link, expectedCount ui
 	remote.Tenant = record.Attributes.Tenant
 	switch parent := volume.InodeID(record.Attributes.Parent); {
 	case parent == 0:
+	case parent.Shard() != c.shard && record.Attributes.LinkCount == 0: // No operation can correct that parent, and the inode is about to be collected.
 	case parent.Shard() != c.shard:
 		remote.RemoteParent = uint64(parent)
 	case !slices.ContainsFunc(links, func(link link) bool { return link.directory == parent }):

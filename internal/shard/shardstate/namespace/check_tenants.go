@@ -43,7 +43,7 @@ func (c *checker) checkLabel(record *inodeRecord, links []link) {
 		c.tenants.sums[attributes.Tenant] = sum
 	}
 	if sum.InodeCount++; record.fileType() == syscall.S_IFREG {
-		sum.ByteCount += attributes.Size
+		sum.ByteCount += record.getChargeableSize()
 	}
 }
 

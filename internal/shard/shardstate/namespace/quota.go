@@ -9,39 +9,47 @@ import (
 )
 
 // An operation whose caller still waits must fit the shard's ceiling. One whose call has returned must not fail, so the
-// client buffers only within a WriteAllowance, and apply admits it at any usage.
+// client buffers only within a WriteAllowance, and apply admits it above the ceiling. That excess is the overdraft.
 const (
 	// An allowance is at most 1/allowanceDivisor of the limit, but that bound lies between these sizes, in bytes.
 	allowanceDivisor                     = 32
 	minAllowanceBound, maxAllowanceBound = 1 << 20, 128 << 20
 	// A replica accepts a create before its commit only while the ceiling admits minInodeHeadroom more.
 	minInodeHeadroom = 128
+	// An operation of a tenant's certificate waits while it would raise a shard's overdraft above these. It never fails for that,
+	// since the shard cannot tell a client that ignores its allowance from very many that have used theirs.
+	maxByteOverdraft, maxInodeOverdraft = 32 * maxAllowanceBound, 1 << 16
 )
 
 func getAllowanceBound(limit uint64) uint64 {
 	return min(max(limit/allowanceDivisor, minAllowanceBound), maxAllowanceBound)
 }
 
-// GetWriteAllowance returns the allowance for a file, or for a new file in a directory. It is nil without a limit on bytes.
+// GetWriteAllowance returns the allowance for a file, or for a new file in a directory. It is nil outside tenants.
+// A tenant without a limit on bytes has one too, which bounds the overshoot of its first limit.
 func (tenants *Tenants) GetWriteAllowance(store kv.Reader, inode volume.InodeID) *metapb.WriteAllowance {
 	if tenants.IsEmpty() {
 		return nil
 	}
 	attributes, _ := GetAttributes(store, inode)
 	row := tenants.GetRow(attributes.GetTenant())
-	share := row.GetSettings().GetBytes()
-	if share == nil {
+	if row == nil {
 		return nil
 	}
-	size := min(share.Ceiling-min(share.Ceiling, row.ByteCount), getAllowanceBound(share.Limit))
+	size := uint64(maxAllowanceBound)
+	if share := row.Settings.Bytes; share != nil {
+		size = min(share.Ceiling-min(share.Ceiling, row.ByteCount), getAllowanceBound(share.Limit))
+	}
 	return &metapb.WriteAllowance{Tenant: attributes.Tenant, Size: size, FileSize: attributes.Size}
 }
 
-// ListLoweredLimits returns the tenants whose limit on bytes command is about to set or lower. command may be nil.
+// ListLoweredLimits returns the tenants whose allowances command is about to lower: it activates them, or sets or lowers their
+// limit on bytes. command may be nil.
 func (tenants *Tenants) ListLoweredLimits(command *metapb.TenantCommand) (ids []uint64) {
 	for _, settings := range command.GetSettings() {
-		next, current := settings.GetBytes(), tenants.GetRow(settings.GetId()).GetSettings().GetBytes()
-		if next != nil && (current == nil || next.Limit < current.Limit) {
+		current := tenants.GetRow(settings.GetId()).GetSettings()
+		isLowered := settings.GetBytes() != nil && (current.GetBytes() == nil || settings.Bytes.Limit < current.Bytes.Limit)
+		if isLowered || settings.GetIsActive() && !current.GetIsActive() {
 			ids = append(ids, settings.Id)
 		}
 	}
@@ -61,21 +69,33 @@ type growth struct {
 	byteCount, inodeCount uint64
 	// isAccepted is set if the client's call has returned.
 	isAccepted bool
+	// mayCreate is also set if inodeCount is 0 because the name exists, since the operation may replace that.
+	mayCreate bool
 }
 
 // checkQuota fails an operation that exceeds a limit with EDQUOT, and blocks one that only exceeds a ceiling.
-// It does neither to an operation whose call has returned.
+// An operation whose call has returned is subject only to the limits of the overdraft.
 func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errno {
 	if m.Tenants.IsEmpty() {
 		return 0
 	}
 	added := m.estimateGrowth(operation)
 	row := m.Tenants.GetRow(added.label)
-	if row == nil || added.isAccepted {
+	if row == nil {
 		return 0
 	}
-	byteErrno := checkShare(row.Settings.Bytes, row.ByteCount, added.byteCount)
-	inodeErrno := checkShare(row.Settings.Inodes, row.InodeCount, added.inodeCount)
+	var byteErrno, inodeErrno syscall.Errno
+	if !added.isAccepted {
+		byteErrno = checkShare(row.Settings.Bytes, row.ByteCount, added.byteCount)
+		inodeErrno = checkShare(row.Settings.Inodes, row.InodeCount, added.inodeCount)
+	}
+	if m.Tenant != 0 && byteErrno == 0 && added.byteCount > 0 {
+		byteErrno = checkOverdraft(row.Settings.Bytes, row.ByteCount+added.byteCount, maxByteOverdraft)
+	}
+	if m.Tenant != 0 && inodeErrno == 0 && added.mayCreate {
+		// Each intent may create an inode, and its resolution cannot wait.
+		inodeErrno = checkOverdraft(row.Settings.Inodes, row.InodeCount+m.usage.QueueLengths[metapb.Queue_QUEUE_INTENTS]+1, maxInodeOverdraft)
+	}
 	if byteErrno == 0 && inodeErrno == 0 {
 		return 0
 	}
@@ -85,7 +105,7 @@ func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errn
 		row.ByteDemand = added.byteCount
 	}
 	if inodeErrno != 0 {
-		row.InodeDemand = added.inodeCount
+		row.InodeDemand = 1
 	}
 	m.saveTenantRow(row)
 	if byteErrno == syscall.EDQUOT || inodeErrno == syscall.EDQUOT {
@@ -105,27 +125,35 @@ func checkShare(share *metapb.QuotaShare, usage, added uint64) syscall.Errno {
 	return syscall.EDQUOT
 }
 
+func checkOverdraft(share *metapb.QuotaShare, total, maxOverdraft uint64) syscall.Errno {
+	if share != nil && total > share.Ceiling+maxOverdraft {
+		return errBlocked
+	}
+	return 0
+}
+
 func (m *mutation) estimateGrowth(operation *metapb.NamespaceOperation) growth {
 	if transaction := operation.GetTransaction(); m.isLocal(volume.InodeID(transaction.GetNewInode().GetInode())) && len(transaction.Entries) > 0 {
 		step := transaction.Entries[0]
 		if m.isLocal(volume.InodeID(step.GetDirectory())) {
 			return m.estimateNewInode(step.Directory, step.Name)
 		}
-		return growth{label: transaction.Tenant, inodeCount: 1}
+		return growth{label: transaction.Tenant, inodeCount: 1, mayCreate: true}
 	}
 	write := operation.GetWrite()
 	var added growth
-	var size uint64
+	var size, chargedSize uint64
 	if create := write.GetCreate(); create != nil {
 		added = m.estimateNewInode(create.Directory, create.Name)
 		added.isAccepted = m.AcceptanceIndex != 0
 	} else if write != nil && changesContent(write) {
-		attributes, _ := GetAttributes(m.store, m.selectOperand(write.Inode))
-		added, size = growth{label: attributes.GetTenant(), isAccepted: write.Fence.GetIsBuffered()}, attributes.GetSize()
+		if file := readInode(m.store, m.selectOperand(write.Inode)); file != nil {
+			added, size, chargedSize = growth{label: file.Attributes.Tenant, isAccepted: write.Fence.GetIsBuffered()}, file.Attributes.Size, file.ChargedSize
+		}
 	}
 	// A larger file fails with EFBIG.
-	if finalSize := getFinalSize(size, write); finalSize > size && finalSize <= volume.MaxFileSize {
-		added.byteCount = finalSize - size
+	if finalSize := getFinalSize(size, write); finalSize > chargedSize && finalSize <= volume.MaxFileSize {
+		added.byteCount = finalSize - chargedSize
 	}
 	return added
 }
@@ -133,7 +161,7 @@ func (m *mutation) estimateGrowth(operation *metapb.NamespaceOperation) growth {
 // estimateNewInode counts no inode at the ceiling if the name exists, so that the operation fails or binds as it does without a quota.
 func (m *mutation) estimateNewInode(directory uint64, name []byte) growth {
 	attributes, _ := GetAttributes(m.store, volume.InodeID(directory))
-	added := growth{label: attributes.GetTenant()}
+	added := growth{label: attributes.GetTenant(), mayCreate: true}
 	row := m.Tenants.GetRow(added.label)
 	if share := row.GetSettings().GetInodes(); share != nil && (row.InodeCount < share.Ceiling || loadEntry(m.store, volume.InodeID(directory), string(name)).Inode == 0) {
 		added.inodeCount = 1

@@ -47,7 +47,7 @@ func (s *stage) build(result *metapb.NamespaceResult) syscall.Errno {
 		return errno
 	}
 	changes := slices.DeleteFunc(posix.DeriveLinkChanges(s.steps), func(change posix.LinkChange) bool { return !s.isLocal(change.Inode) })
-	if errno := s.checkLabels(changes, result); errno != 0 {
+	if errno := cmp.Or(s.checkLabels(changes, result), s.checkRemoteLinks()); errno != 0 {
 		return errno
 	}
 	permissionErrno := s.checkPermissions(changes)

@@ -109,9 +109,18 @@ func (m *mutation) addTenantUsage(label uint64, byteDelta, inodeDelta int64) {
 // chargeSize makes the usage of record's tenant follow the size of a regular file. The caller saves record.
 func (m *mutation) chargeSize(record *inodeRecord) {
 	if attributes := record.Attributes; attributes.Tenant != 0 && record.fileType() == syscall.S_IFREG {
-		m.addTenantUsage(attributes.Tenant, int64(attributes.Size-record.ChargedSize), 0)
-		record.ChargedSize = attributes.Size
+		size := record.getChargeableSize()
+		m.addTenantUsage(attributes.Tenant, int64(size-record.ChargedSize), 0)
+		record.ChargedSize = size
 	}
+}
+
+// getChargeableSize does not fall while a Write is pending, because a rollback would restore the size without a check.
+func (record *inodeRecord) getChargeableSize() uint64 {
+	if len(record.PendingWrites) > 0 {
+		return max(record.Attributes.Size, record.ChargedSize)
+	}
+	return record.Attributes.Size
 }
 
 // IsForeign reports whether the shard stores inode, and a certificate of tenant must not use it. Tenant 0 may use any.
@@ -136,6 +145,23 @@ func (m *mutation) checkScope(operation *metapb.NamespaceOperation) syscall.Errn
 	}
 	if isForeign(m.Predecessor.GetInode()) || operation.HasOperand(isForeign) {
 		return syscall.ESTALE
+	}
+	return 0
+}
+
+// checkRemoteLinks refuses the entries that the shard of their inode would always refuse. The client of a tenant could ignore that vote.
+func (s *stage) checkRemoteLinks() syscall.Errno {
+	if s.Tenant == 0 || s.isResolving {
+		return 0
+	}
+	for _, change := range posix.DeriveLinkChanges(s.steps) {
+		switch {
+		case change.To == 0 || s.isLocal(change.Inode) || uint64(change.Inode) == s.transaction.NewInode.GetInode():
+		case uint64(change.Inode) == s.Tenants.GetRow(uint64(s.Tenant)).Settings.Root:
+			return syscall.EBUSY
+		case change.From == 0 && posix.IsDirectory(change.FileType):
+			return syscall.EPERM
+		}
 	}
 	return 0
 }
