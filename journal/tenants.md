@@ -15,6 +15,15 @@ Requests name inodes by number. So a check must work without a walk, in any shar
 
 A restriction is part of the certificate's URI, which version 3 cannot parse. An extension that old nodes ignore would have granted full access.
 
+**The end of a revoked session took 11 s,** against a goal of 10: its term, the clock margin, and the fence.
+
+| Option | Verdict |
+|---|---|
+| Fence and release at once | A holder that is cut off hands the lock to its own processes, and its unlock succeeds, for 10 s more. |
+| The client closes its session when it learns of the revocation | About 2 s, but a frozen or hostile client still takes 11 s. |
+| A shorter term for all | Sessions would end in outages that they now survive, and mounts of version 3 assume 10 s. |
+| **Lock calls wait once the last renewal is 6 s old, and a revoked session expires after those 6 s** | Chosen. It needs no answer from the client. Reads and writes already wait after 3 s without a shard lease. |
+
 ## Labels
 
 | Option | Verdict |
@@ -30,6 +39,22 @@ The design missed three ways around a check of labels:
 - **A client decides its own transaction.** It could commit the entry for a foreign inode although that inode's shard had refused. So the entry's node verifies the inode first.
 - **A client chooses its inode numbers.** It could take one that another tenant is about to use. So ranges are signed for the session.
 - **Chunk servers know no inodes.** Asking the shard would add a trip to every read. So an extent comes with a signed ticket.
+
+## Damage to the tenant's own tree
+
+A test with a tenant's certificate committed a cycle, an entry without an inode and a chunk that was never uploaded. Each stopped the backup of the whole volume,
+and no command removed the entries. The cause is that a client decides its own transaction, and reports its own uploads.
+
+| Option | Verdict |
+|---|---|
+| The node reads the other participants' votes before it passes on a commit | It stops only the simplest client. One can also abort in one shard after a commit in another, prepare different transactions under one ID and leave them to recovery, or omit parent checks. |
+| Only recovery decides a tenant's transactions, with IDs that bind their content | Complete for names, but each read after a `mkdir` or `rename` across shards waits for one more commit. A missing chunk needs a repair all the same. Not built. |
+| Ask the stores before each confirmation, or sign receipts | A request or a signature more for every save, against damage that deleting the file repairs. Not built. |
+| **Refuse what one node can disprove, and repair the rest** | Chosen. A remote inode must exist with the entry's label and type, must not be the tenant's root, and cannot be a directory that gains a second name. |
+
+Each shard stays consistent by itself, so all remaining damage is a mismatch that `kivo fsck` already finds. The repair is an administrator's half of a transaction, and needed no new rule of apply.
+Random partial commits (60 seeds of 80 transactions, of which CI runs 4) found one state that no operation corrects: an unlinked file with a stale parent. It is collected anyway, so fsck ignores it.
+A chunk of a placement group that does not exist made all of `kivo fsck` fail; it now counts as a chunk without copies.
 
 ## Quotas
 
@@ -49,9 +74,17 @@ and so discarded the earlier parts, which `write` had counted. Now the first par
 
 **A backstop lost data.** At first a shard refused even buffered growth from 256 allowances above the limit on, to stop a client that ignores them.
 But a lease kept the allowance of its grant. After `quota set --size 16MiB`, an open file accepted about 500 MB, `close` failed, and 4 bytes were left.
-Over 256 mounts that overshoot at once would have lost writes too. No count is safe, so apply now refuses no operation whose call has returned, and a modified client can exceed its quota.
-Stopping that one exactly needs the logged reservations above. Replies alone do not bound the overshoot, since one sparse write of any size can precede the next reply.
+Over 256 mounts that overshoot at once would have lost writes too. No count is safe, so apply refuses no operation whose call has returned.
+Replies alone do not bound the overshoot, since one sparse write of any size can precede the next reply.
 So each replica recalls the tenant's write leases when it applies a new or lower limit. `quota set` does not wait for those recalls.
+
+**The second backstop waits.** A blocked operation is not lost, so a wrong count costs only time. The threshold is a constant of 32 full allowances above the shard's ceiling.
+One that scales with the limit would block the buffers from before a lower limit. A count for each session bounds nothing, since a client can open more sessions.
+Reading the code for this showed three more ways to grow without a bound: a truncation that is rolled back after other files have used its space, any number of
+prepared `mkdir`s that commit together, and creates that replace a name whose file stays open. The first is now charged until it is final, and the others count against the overdraft.
+
+**A first limit met any amount of buffered growth,** since one sparse write needs no buffer. A tenant without a limit now has the largest allowance.
+Giving one to every file would have changed volumes without tenants, so the creation of a tenant recalls the older leases and waits for their term instead.
 
 ## A rename that spans a deletion
 

@@ -11,20 +11,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kivane/kivo/internal/node/fsck"
+	"github.com/kivane/kivo/internal/tools/linkrepair"
 )
 
 func init() { register(groupInspect, newFsckCommand) }
 
 func newFsckCommand(global *globalOptions) *cobra.Command {
 	var (
-		isJSON, skipsChunks  bool
-		region, snapshotName string
+		isJSON, skipsChunks, repairs bool
+		region, snapshotName         string
 	)
 	command := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check the volume's structure and count the copies of its data",
 		Long: `Check reachability, link counts, extents and chunk references, and count the copies
-of each chunk per region, including those that only snapshots need. The volume stays in use, and nothing is changed.
+of each chunk per region, including those that only snapshots need. The volume stays in use, and only --repair changes it.
 The exit status is 1 if there is a problem or the check cannot be completed.`,
 		Example: "  kivo fsck --config admin.yaml\n  kivo fsck --region europe --skip-chunks --json",
 		Args:    cobra.NoArgs,
@@ -36,12 +37,20 @@ The exit status is 1 if there is a problem or the check cannot be completed.`,
 			if err != nil {
 				return err
 			}
-			report, err := fsck.CheckSnapshot(command.Context(), endpoint, snapshotName, region, skipsChunks)
+			var report *fsck.Report
+			if repairs {
+				report, err = linkrepair.Run(command.Context(), endpoint, skipsChunks, func(change string) { command.PrintErrln(change) })
+			} else {
+				report, err = fsck.CheckSnapshot(command.Context(), endpoint, snapshotName, region, skipsChunks)
+			}
 			if err != nil {
 				return err
 			}
 			if report.ProblemCount > 0 {
 				err = fmt.Errorf("found %d problems", report.ProblemCount)
+			}
+			if len(report.LinkDamages) > 0 && !repairs && snapshotName == "" {
+				err = fmt.Errorf("%w, of which 'kivo fsck --repair' can repair %d", err, len(report.LinkDamages))
 			}
 			if isJSON {
 				return errors.Join(printJSON(command, report), err)
@@ -54,6 +63,9 @@ The exit status is 1 if there is a problem or the check cannot be completed.`,
 	command.Flags().BoolVar(&skipsChunks, "skip-chunks", false, "do not ask the chunk stores for their copies")
 	command.Flags().StringVar(&region, "region", "", "check the shard replicas of this region (default: the first that answers)")
 	command.Flags().StringVar(&snapshotName, "snapshot", "", "check the tree of the snapshot with this `name`, in place of the live one")
+	command.Flags().BoolVar(&repairs, "repair", false, "remove entries that no inode accounts for, and name unreachable inodes lost+found.*")
+	command.MarkFlagsMutuallyExclusive("repair", "region")
+	command.MarkFlagsMutuallyExclusive("repair", "snapshot")
 	return command
 }
 

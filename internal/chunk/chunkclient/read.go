@@ -133,7 +133,7 @@ func (client *Client) findCopies(ctx context.Context, references []*metapb.Chunk
 	for index, reference := range references {
 		placement, err := chunk.GetPlacement(clusterMap, chunk.GroupID(reference.GetPlacementGroup()))
 		if err != nil {
-			return nil, err
+			continue // A faulty client named a group that does not exist, so no store has the chunk.
 		}
 		for region, node := range placement.Nodes {
 			indexes[region][node] = append(indexes[region][node], index)

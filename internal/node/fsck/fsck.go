@@ -63,6 +63,8 @@ type Report struct {
 	SkippedInodeCount uint64    `json:"skipped_inode_count"`
 	ProblemCount      uint64    `json:"problem_count"`
 	Problems          []Problem `json:"problems"`
+	// LinkDamages has the problems with links across shards, including those that Problems omits.
+	LinkDamages []LinkDamage `json:"-"`
 }
 
 type check struct {

@@ -18,6 +18,21 @@ type remoteLinks struct {
 	entries  []*fsckpb.RemoteEntry
 }
 
+// LinkDamage is an inode whose links across shards are wrong.
+type LinkDamage struct {
+	Inode volume.InodeID
+	// Expected is nil if the inode is missing, or counts no link in another shard.
+	Expected *fsckpb.RemotelyLinkedInode
+	// Entries are those that other shards have for it.
+	Entries       []*fsckpb.RemoteEntry
+	IsOwnAncestor bool
+}
+
+func (c *check) addLinkDamage(damage LinkDamage, description string) {
+	c.addProblem(damage.Inode, description)
+	c.report.LinkDamages = append(c.report.LinkDamages, damage)
+}
+
 // describeMismatch returns "" if both sides agree.
 func (links remoteLinks) describeMismatch() string {
 	if count := links.expected.GetRemoteLinkCount(); int(count) != len(links.entries) {
@@ -92,7 +107,8 @@ func (c *check) checkLinks(ctx context.Context) error {
 		switch {
 		case links.describeMismatch() == "":
 		case int(inode.Shard()) >= c.options.ShardCount:
-			c.addProblem(inode, fmt.Sprintf("directory %d has an entry for it, but there is no shard %d", links.entries[0].Directory, inode.Shard()))
+			c.addLinkDamage(LinkDamage{Inode: inode, Entries: links.entries},
+				fmt.Sprintf("directory %d has an entry for it, but there is no shard %d", links.entries[0].Directory, inode.Shard()))
 		default:
 			suspects[inode.Shard()] = append(suspects[inode.Shard()], uint64(inode))
 		}
@@ -128,7 +144,7 @@ func (c *check) confirmMismatches(ctx context.Context, shard volume.ShardID, ino
 		links := c.links.byInode[inode]
 		switch {
 		case c.isUnchanged(inode, state):
-			c.addProblem(inode, links.describeMismatch())
+			c.addLinkDamage(LinkDamage{Inode: inode, Expected: links.expected, Entries: links.entries}, links.describeMismatch())
 		case state.Attributes == nil && !state.IsUndecided:
 			if err := c.confirmDangling(ctx, inode, links.entries); err != nil {
 				return err
@@ -149,7 +165,8 @@ func (c *check) confirmDangling(ctx context.Context, inode volume.InodeID, entri
 			return err
 		}
 		if response.EntryInodes[0] == uint64(inode) {
-			c.addProblem(inode, fmt.Sprintf("the inode is missing, but directory %d has the entry %q for it", remote.Directory, remote.Entry.Name))
+			c.addLinkDamage(LinkDamage{Inode: inode, Entries: []*fsckpb.RemoteEntry{remote}},
+				fmt.Sprintf("the inode is missing, but directory %d has the entry %q for it", remote.Directory, remote.Entry.Name))
 		}
 	}
 	return nil
@@ -158,6 +175,8 @@ func (c *check) confirmDangling(ctx context.Context, inode volume.InodeID, entri
 // confirmCycle follows the parents of directory for as long as they are unchanged.
 func (c *check) confirmCycle(ctx context.Context, directory volume.InodeID) error {
 	isVisited := map[volume.InodeID]bool{}
+	// remoteChild is the last directory whose parent is in another shard.
+	remoteChild := directory
 	for !isVisited[directory] {
 		if directory == 0 || int(directory.Shard()) >= c.options.ShardCount {
 			return nil
@@ -171,8 +190,14 @@ func (c *check) confirmCycle(ctx context.Context, directory volume.InodeID) erro
 			c.report.SkippedInodeCount++
 			return nil
 		}
-		directory = volume.InodeID(response.Inodes[0].Attributes.Parent)
+		parent := volume.InodeID(response.Inodes[0].Attributes.Parent)
+		if parent.Shard() != directory.Shard() {
+			remoteChild = directory
+		}
+		directory = parent
 	}
-	c.addProblem(directory, "the directory is its own ancestor, so the root does not reach it")
+	links := c.links.byInode[remoteChild]
+	c.addLinkDamage(LinkDamage{Inode: remoteChild, Expected: links.expected, Entries: links.entries, IsOwnAncestor: true},
+		"the directory is its own ancestor, so the root does not reach it")
 	return nil
 }
