@@ -1,4 +1,4 @@
-"""A CSI driver in east, and a client that stands in for the kubelet."""
+"""A CSI driver, and a client that stands in for the kubelet."""
 
 import contextlib
 import functools
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/container-storage-interface/spec/lib/go/csi"
@@ -38,11 +39,26 @@ func main() {
 		AccessType: &csi.VolumeCapability_Mount{Mount: &csi.VolumeCapability_MountVolume{}},
 		AccessMode: &csi.VolumeCapability_AccessMode{Mode: csi.VolumeCapability_AccessMode_MULTI_NODE_MULTI_WRITER},
 	}
+	// The optional last argument of create and expand is an enforced size, in bytes.
+	var capacity *csi.CapacityRange
+	var parameters map[string]string
+	if size, err := strconv.ParseInt(os.Args[len(os.Args)-1], 10, 64); err == nil {
+		capacity, parameters = &csi.CapacityRange{RequiredBytes: size}, map[string]string{"enforceSize": "true"}
+	}
 	switch volume := os.Args[3]; os.Args[2] {
 	case "create":
 		var response *csi.CreateVolumeResponse
-		response, err = controller.CreateVolume(ctx, &csi.CreateVolumeRequest{Name: volume, VolumeCapabilities: []*csi.VolumeCapability{capability}})
+		response, err = controller.CreateVolume(ctx, &csi.CreateVolumeRequest{
+			Name: volume, VolumeCapabilities: []*csi.VolumeCapability{capability}, CapacityRange: capacity, Parameters: parameters,
+		})
 		fmt.Print(response.GetVolume().GetVolumeId())
+	case "expand":
+		_, err = controller.ControllerExpandVolume(ctx, &csi.ControllerExpandVolumeRequest{VolumeId: volume, CapacityRange: capacity})
+	case "stats":
+		var response *csi.NodeGetVolumeStatsResponse
+		if response, err = node.NodeGetVolumeStats(ctx, &csi.NodeGetVolumeStatsRequest{VolumeId: volume, VolumePath: os.Args[4]}); err == nil {
+			fmt.Print(response.Usage[0].Used, "/", response.Usage[0].Total)
+		}
 	case "delete":
 		_, err = controller.DeleteVolume(ctx, &csi.DeleteVolumeRequest{VolumeId: volume})
 	case "publish":
@@ -58,12 +74,16 @@ func main() {
 
 
 @contextlib.contextmanager
-def run_driver(cluster: DevCluster, call_timeout: str = "25s") -> Iterator[Callable[..., subprocess.CompletedProcess[str]]]:
-    """Starts `kivo csi`, and yields a function that runs the CSI client with the given arguments."""
+def run_driver(
+    cluster: DevCluster, call_timeout: str = "25s", manages_tenants: bool = False
+) -> Iterator[Callable[..., subprocess.CompletedProcess[str]]]:
+    """Starts `kivo csi` in east, and yields a function that runs the CSI client with the given arguments."""
     client = build_go_program(cluster, CSI_CLIENT_SOURCE)
     endpoint = f"unix://{cluster.scratch}/csi.sock"
-    config = cluster.directory / "clients" / "east" / "client.yaml"
-    driver = subprocess.Popen([KIVO, "csi", "--config", config, "--endpoint", endpoint, "--node-id", "worker", "--log-level", "error"])
+    flags = ["--config", cluster.directory / "clients" / "east" / "client.yaml"]
+    if manages_tenants:
+        flags = ["--config", cluster.directory / "admin.yaml", "--region", "east", "--tenants"]
+    driver = subprocess.Popen([KIVO, "csi", *flags, "--endpoint", endpoint, "--node-id", "worker", "--log-level", "error"])
     try:
         yield functools.partial(cluster.run_command, "env", f"CALL_TIMEOUT={call_timeout}", client, endpoint)
     finally:
