@@ -11,7 +11,6 @@ The CPU time is that of the nodes and of the saving mount.
 """
 
 import argparse
-import itertools
 import json
 import os
 import random
@@ -77,35 +76,34 @@ class Cluster:
         return tick_count / CLOCK_TICKS_PER_SECOND
 
 
-def save_files(sites: Path, arguments: argparse.Namespace, start_time: float) -> float:
-    """Saves at the fixed rate from start_time on, and returns how late the last save has ended. Site n has a weight of 1/(n+1)."""
-    save_count = arguments.rate * (WARMUP_SECONDS + arguments.duration)
-    site_choices = random.Random(0).choices(range(arguments.sites), [1 / (site + 1) for site in range(arguments.sites)], k=save_count)
-    indexes = itertools.count()
+def save_files(sites: Path, arguments: argparse.Namespace, indexes: range) -> float:
+    """Saves at the fixed rate, and returns how late the last save has ended. All sites are equally busy, so that all counters change."""
+    start_time, remaining_indexes = time.monotonic(), iter(indexes)
 
     def run_saver(_: int) -> None:
-        while (index := next(indexes)) < save_count:
-            time.sleep(max(0, start_time + index / arguments.rate - time.monotonic()))
-            with open(f"{sites}/site-{site_choices[index]}/{index}", "wb", buffering=0) as file:
+        for index in remaining_indexes:
+            time.sleep(max(0, start_time + (index - indexes.start) / arguments.rate - time.monotonic()))
+            with open(f"{sites}/site-{random.Random(index).randrange(arguments.sites)}/{index}", "wb", buffering=0) as file:
                 file.write(CONTENT)
 
     with ThreadPoolExecutor(SAVER_THREAD_COUNT) as pool:
         list(pool.map(run_saver, range(SAVER_THREAD_COUNT)))
-    return time.monotonic() - start_time - save_count / arguments.rate
+    return time.monotonic() - start_time - len(indexes) / arguments.rate
 
 
 def measure_saves(clusters: list[Cluster], arguments: argparse.Namespace) -> None:
-    start_time = time.monotonic() + 1
+    """Samples only between the phases, so that each cluster has made the same saves in the same time even if it falls behind the rate."""
+    warmup = range(arguments.rate * WARMUP_SECONDS)
+    measured, samples = range(warmup.stop, warmup.stop + arguments.rate * arguments.duration), []
     with ProcessPoolExecutor(len(clusters)) as pool:
-        loads = [pool.submit(save_files, cluster.sites, arguments, start_time) for cluster in clusters]
-        samples = []
-        for second in (WARMUP_SECONDS, WARMUP_SECONDS + arguments.duration):
-            time.sleep(max(0, start_time + second - time.monotonic()))
+        for indexes in (warmup, measured):
+            loads = [pool.submit(save_files, cluster.sites, arguments, indexes) for cluster in clusters]
+            delays = [load.result() for load in loads]
             samples.append([cluster.measure_cpu_seconds() for cluster in clusters])
-    costs = [1e6 * (after - before) / (arguments.rate * arguments.duration) for before, after in zip(*samples)]
+    costs = [1e6 * (after - before) / len(measured) for before, after in zip(*samples)]
     baseline = (costs[0] + costs[1]) / 2
-    for cluster, cost, load in zip(clusters, costs, loads):
-        print(f"{cluster.mode:12} {cost:6.0f} us/save  {100 * (cost / baseline - 1):+5.1f}%  last save after {load.result():.2f} s")
+    for cluster, cost, delay in zip(clusters, costs, delays):
+        print(f"{cluster.mode:12} {cost:6.0f} us/save  {100 * (cost / baseline - 1):+5.1f}%  last save after {delay:.2f} s")
 
 
 def print_worst_duration(name: str, call: Callable[[], object], repeat_count: int) -> None:
@@ -137,8 +135,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--kivo", type=Path, default=Path("bin/kivo"))
     parser.add_argument("--sites", type=int, default=1000)
-    parser.add_argument("--rate", type=int, default=1500, help="saves per second and cluster")
-    parser.add_argument("--duration", type=int, default=45, help="seconds")
+    parser.add_argument("--rate", type=int, default=1200, help="saves per second and cluster")
+    parser.add_argument("--duration", type=int, default=35, help="seconds")
     arguments = parser.parse_args()
     if min(arguments.sites, arguments.rate, arguments.duration) < 1:
         parser.error("--sites, --rate and --duration must be at least 1")

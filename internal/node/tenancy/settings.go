@@ -18,6 +18,7 @@ type settingsChange struct {
 }
 
 func (view *tenantView) listQuotas() (bytes, inodes []shardQuota) {
+	bytes, inodes = make([]shardQuota, 0, len(view.rows)), make([]shardQuota, 0, len(view.rows))
 	for shard, row := range view.rows {
 		settings, divided := row.GetSettings(), view.dividedRows[shard]
 		bytes = append(bytes, shardQuota{settings.GetBytes(), row.GetByteCount(), row.GetByteDemand(), row.GetByteCount() > divided.GetByteCount()})
