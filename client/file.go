@@ -9,6 +9,7 @@ import (
 	"path"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/kivane/kivo/internal/client/writeback"
 )
@@ -247,5 +248,6 @@ func (file *File) Close() error {
 		return nil
 	}
 	defer file.handle.Release()
-	return wrapPathError("close", file.name, cmp.Or(file.handle.Flush(file.ctx), file.handle.ReleaseLocks(file.ctx)))
+	closeTime := time.Now()
+	return wrapPathError("close", file.name, cmp.Or(file.handle.Flush(file.ctx), file.handle.releaseLocksAfterClose(file.ctx, closeTime)))
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"syscall"
 	"testing"
@@ -283,5 +284,24 @@ func TestListLockRangesReportsTheLocksOfOneOwner(t *testing.T) {
 			require.NoError(t, handle.SetLock(ctx, lock, true))
 			require.Empty(t, handle.ListLockRanges(lock))
 		}
+	})
+}
+
+func TestCloseOfALockedFileWaitsForNoLaterSave(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west := connectEnrolled(t, cluster)
+		locked, _ := west.openLocked("west/a")
+		other := west.open("west/b", os.O_WRONLY)
+		_, err := locked.Write([]byte("guarded"))
+		require.NoError(t, err)
+		saved := make(chan error, 1)
+		time.AfterFunc(westRoundTrip*3/4, func() {
+			_, err := other.Write([]byte("later"))
+			saved <- errors.Join(err, other.Close())
+		})
+		start := time.Now()
+		require.NoError(t, locked.Close())
+		require.InDelta(t, westRoundTrip, time.Since(start), float64(westRoundTrip/4))
+		require.NoError(t, <-saved)
 	})
 }

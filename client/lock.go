@@ -160,7 +160,7 @@ func (handle *Handle) unlockRange(ctx context.Context, lock Lock, bytes lockrang
 // prepareUnlock precedes a release or downgrade. Each loss is reported once to an owner.
 func (handle *Handle) prepareUnlock(ctx context.Context, lock Lock) error {
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
-	err := handle.commitGuardedChanges(ctx)
+	err := handle.commitGuardedChanges(ctx, time.Now())
 	return cmp.Or(err, handle.inodes.checkLossSince(locks.ResetCheckTime(target, lock.Owner, time.Now())))
 }
 
@@ -201,13 +201,14 @@ func (handle *Handle) listHoldings(kinds ...metapb.LockKind) []lockclient.Holdin
 }
 
 // CommitLockedChanges does what an unlock does first, for the flock and record locks that were last set
-// through this handle, and releases nothing. It is for a close that may be the last.
-func (handle *Handle) CommitLockedChanges(ctx context.Context) error {
+// through this handle, and releases nothing. It is for a close that may be the last, and began at closeTime.
+// It does not wait for later changes of other files, so the save of this one and those of the others overlap.
+func (handle *Handle) CommitLockedChanges(ctx context.Context, closeTime time.Time) error {
 	holdings := handle.listHoldings(advisoryLockKinds...)
 	if len(holdings) == 0 {
 		return nil
 	}
-	err := handle.commitGuardedChanges(ctx)
+	err := handle.commitGuardedChanges(ctx, closeTime)
 	for _, holding := range holdings {
 		if holding.IsLost {
 			err = cmp.Or(err, lockclient.ErrLockLost)
@@ -232,7 +233,11 @@ func (handle *Handle) DropLocks() {
 // ReleaseLocks is CommitLockedChanges and DropLocks. It also saves the file and releases its mapping
 // lock, if the handle has that. [Handle.Release] does the same in the background.
 func (handle *Handle) ReleaseLocks(ctx context.Context) error {
-	err := handle.CommitLockedChanges(ctx)
+	return handle.releaseLocksAfterClose(ctx, time.Now())
+}
+
+func (handle *Handle) releaseLocksAfterClose(ctx context.Context, closeTime time.Time) error {
+	err := handle.CommitLockedChanges(ctx, closeTime)
 	handle.DropLocks()
 	if len(handle.listHoldings(metapb.LockKind_LOCK_KIND_MAPPING)) > 0 {
 		err = cmp.Or(err, handle.Sync(context.WithoutCancel(ctx)))

@@ -55,12 +55,12 @@ func (inodes *InodeClient) commitChanges(cutoff time.Time) {
 	_ = inodes.writes.CommitBefore(context.Background(), inodes.mappings.writeBackUntil(cutoff)) // It fails only if its context ends.
 }
 
-// commitGuardedChanges commits the changes that a lock may guard: those of all files, including mapped stores. It fails
+// commitGuardedChanges commits the changes that a lock may guard: those of all files up to cutoff, including mapped stores. It fails
 // if the session has ended, because the lock may then have had another holder. Programs do not retry
 // an unlock, so it is not interruptible; it ends with the session at the latest.
-func (handle *Handle) commitGuardedChanges(ctx context.Context) error {
+func (handle *Handle) commitGuardedChanges(ctx context.Context, cutoff time.Time) error {
 	session := handle.inodes.router.Session()
-	handle.inodes.commitChanges(time.Now())
+	handle.inodes.commitChanges(cutoff)
 	return cmp.Or(handle.Sync(context.WithoutCancel(ctx)), session.WaitForRenewal())
 }
 

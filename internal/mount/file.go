@@ -104,7 +104,7 @@ func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Statu
 	lockErr := handler.releaseOwnerLocks(file, input.LockOwner)
 	if handle != nil {
 		// No caller waits for the RELEASE, which ends the other locks.
-		lockErr = cmp.Or(lockErr, handle.CommitLockedChanges(handler.ctx))
+		lockErr = cmp.Or(lockErr, handle.CommitLockedChanges(handler.ctx, handler.reply.startTime))
 	}
 	defer func() {
 		file.flushTime.Store(new(time.Now()))

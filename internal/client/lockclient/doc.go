@@ -22,7 +22,7 @@
 //   - Handover. An unlock, a downgrade, and a close of the lock's descriptor first write back the mount's dirty mapped pages and
 //     commit its buffered changes, in all files. They fail if the lock, or a change of any file on the mount, was lost while the lock
 //     was held. An unlock releases the lock all the same. Unlinking, renaming or replacing a locked file commits too, because the next
-//     holder locks a new file.
+//     holder locks a new file. A close commits the changes of other files that preceded its start.
 //   - Order. Requests are granted in order of arrival in the log. When a mount gets its turn, the processes that were waiting on it
 //     run, and later ones queue again. A reader, also a non-blocking one, yields to an earlier waiting writer for 1 s, and then
 //     overtakes it. A wait that a signal interrupts keeps its position if it is repeated within 0.1 s.
