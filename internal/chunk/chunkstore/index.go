@@ -32,8 +32,11 @@ const (
 )
 
 const (
-	indexCacheSize    = 128 << 20
-	indexMemTableSize = 4 << 20
+	indexCacheSize                             = 128 << 20
+	minIndexMemTableSize, maxIndexMemTableSize = 4 << 20, 16 << 20
+	// Every memtable has keys of all sessions and groups, so a compaction of level 0 rewrites the whole next level.
+	// One starts at half as many sublevels as this. journal/node-cost.md has the measurements.
+	indexL0CompactionThreshold = 8
 )
 
 var errIndexCorrupt = errors.New("chunk index is corrupt")
@@ -105,13 +108,19 @@ func makeLocationKey(at location) []byte {
 	return makeKey(prefixLocation, uint64(at.segment), uint64(at.offset))
 }
 
+// getIndexMemTableSize is smaller in a store with small segments, because the files of the write-ahead log have that size too.
+func (store *Store) getIndexMemTableSize() uint64 {
+	return uint64(max(store.maxSegmentSize/(defaultSegmentSize/maxIndexMemTableSize), minIndexMemTableSize))
+}
+
 func (store *Store) openIndex() error {
 	options := &pebble.Options{
-		FS:                 disk.BufferTables(disk.OrderMarkers(store.config.FS)),
-		CacheSize:          indexCacheSize,
-		MemTableSize:       indexMemTableSize,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             newIndexLogger(store.config.Logger),
+		FS:                    disk.BufferTables(disk.OrderMarkers(store.config.FS)),
+		CacheSize:             indexCacheSize,
+		MemTableSize:          store.getIndexMemTableSize(),
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		Logger:                newIndexLogger(store.config.Logger),
+		L0CompactionThreshold: indexL0CompactionThreshold,
 		// A stall would delay acknowledgements, and the keys of one memtable span all of level 0.
 		MemTableStopWritesThreshold: 8,
 		L0StopWritesThreshold:       64,
