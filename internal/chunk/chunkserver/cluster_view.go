@@ -97,8 +97,8 @@ func (view *clusterView) evaluateGroupsLocked() {
 }
 
 func (view *clusterView) saveWritesLocked() {
-	for _, write := range view.groups.takeWrites() {
-		view.saveMetadata(write.key, write.value)
+	if writes := view.groups.takeWrites(); len(writes) > 0 {
+		view.saveMetadata(writes...)
 	}
 }
 

@@ -20,20 +20,14 @@ type groupTable struct {
 	byID []*groupState
 	// mapVersion is the version of the cluster map that the groups reflect.
 	mapVersion uint64
-	writes     []metadataWrite
-}
-
-// metadataWrite sets a key of the store's metadata. A nil value deletes it.
-type metadataWrite struct {
-	key   uint64
-	value []byte
+	writes     []chunkstore.MetadataWrite
 }
 
 func (table *groupTable) addWrite(group *groupState, source volume.NodeID, integers ...uint64) {
-	table.writes = append(table.writes, metadataWrite{makeMetadataKey(group.id, source), encodeIntegers(integers...)})
+	table.writes = append(table.writes, chunkstore.MetadataWrite{Key: makeMetadataKey(group.id, source), Value: encodeIntegers(integers...)})
 }
 
-func (table *groupTable) takeWrites() (writes []metadataWrite) {
+func (table *groupTable) takeWrites() (writes []chunkstore.MetadataWrite) {
 	writes, table.writes = table.writes, nil
 	return writes
 }

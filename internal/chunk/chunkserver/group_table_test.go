@@ -42,8 +42,8 @@ func (fixture *tableFixture) assignNode(node uint32, version uint64) (isExchange
 
 func (fixture *tableFixture) restart() *tableFixture {
 	for _, write := range fixture.takeWrites() {
-		if fixture.metadata[write.key] = write.value; write.value == nil {
-			delete(fixture.metadata, write.key)
+		if fixture.metadata[write.Key] = write.Value; write.Value == nil {
+			delete(fixture.metadata, write.Key)
 		}
 	}
 	return newTableFixture(fixture.t, fixture.metadata)

@@ -26,10 +26,10 @@ type openStore struct {
 	users sync.WaitGroup
 }
 
-// saveMetadata stores a value, which is durable within maintenanceInterval. It
+// saveMetadata stores values, which are durable within maintenanceInterval. It
 // ignores errors, which mean that the store has failed and is about to be reopened.
-func (open *openStore) saveMetadata(key uint64, value []byte) {
-	_ = open.store.SetMetadata(key, value)
+func (open *openStore) saveMetadata(writes ...chunkstore.MetadataWrite) {
+	_ = open.store.SetMetadata(writes...)
 	open.hasUnsyncedMetadata.Store(true)
 }
 

@@ -284,7 +284,7 @@ func (repairer *repairer) runScrub(savedPosition []byte) {
 			return
 		}
 		repairer.logFailure("scrub", err)
-		repairer.saveMetadata(scrubPositionKey, encodeIntegers(position))
+		repairer.saveMetadata(chunkstore.MetadataWrite{Key: scrubPositionKey, Value: encodeIntegers(position)})
 		if position == 0 {
 			if err == nil {
 				repairer.metrics.scrubPasses.Inc()

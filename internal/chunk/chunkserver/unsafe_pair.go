@@ -71,12 +71,22 @@ func (getReport reportLookup) haveSpace(nodes []volume.NodeID) bool {
 	return !slices.ContainsFunc(nodes, func(node volume.NodeID) bool { return getReport(node).GetWeight() == 0 })
 }
 
+func (reporter *reporter) isWorkingLocked(node volume.NodeID) bool {
+	peer := reporter.view.peers.byID[node]
+	return node == reporter.config.Node && !reporter.isHung(anyAccess) || peer != nil && peer.isServing() && !peer.report.GetIsDiskHung()
+}
+
+// areAllNodesWorkingLocked reports whether every node that a group can have is working.
+func (reporter *reporter) areAllNodesWorkingLocked(clusterMap *clusterpb.ClusterMap) bool {
+	return !slices.ContainsFunc(clusterMap.Nodes, func(node *clusterpb.Node) bool {
+		return !clustermap.IsRemoved(node) && !reporter.isWorkingLocked(volume.NodeID(node.Id))
+	})
+}
+
 func (reporter *reporter) listWorkingNodesLocked(group *clusterpb.Placement) []volume.NodeID {
 	nodes := make([]volume.NodeID, 0, volume.RegionCount)
 	for _, id := range group.Nodes {
-		node := volume.NodeID(id)
-		peer := reporter.view.peers.byID[node]
-		if node == reporter.config.Node && !reporter.isHung(anyAccess) || peer != nil && peer.isServing() && !peer.report.GetIsDiskHung() {
+		if node := volume.NodeID(id); reporter.isWorkingLocked(node) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -107,8 +117,12 @@ func (reporter *reporter) hasSafeGroupLocked(clusterMap *clusterpb.ClusterMap) b
 
 // getReportLocked describes this node for the writers' choice of groups.
 func (reporter *reporter) getReportLocked() *chunkpb.NodeReport {
-	report, isUnsafe := reporter.getStoreReportLocked(), reporter.newUnsafeGroupFilterLocked()
-	for index, group := range reporter.config.ClusterMap.Get().PlacementGroups {
+	report, clusterMap := reporter.getStoreReportLocked(), reporter.config.ClusterMap.Get()
+	if reporter.areAllNodesWorkingLocked(clusterMap) {
+		return report // Every writer asks for it, and the scan of the groups would hold up all transfers.
+	}
+	isUnsafe := reporter.newUnsafeGroupFilterLocked()
+	for index, group := range clusterMap.PlacementGroups {
 		if clustermap.IsAssigned(group, reporter.config.Node) && isUnsafe(group) {
 			report.UnreadyGroups = append(report.UnreadyGroups, uint32(index))
 		}

@@ -185,14 +185,21 @@ func (store *Store) scanPrefix(prefix byte, visit func(key, value []byte)) error
 // Sync makes all earlier index updates durable.
 func (store *Store) Sync() error { return store.checkIndexError(store.index.LogData(nil, pebble.Sync)) }
 
-// SetMetadata stores a value of the caller's, or removes it if value is nil. It
-// survives a crash only if all earlier updates do, and is durable after Sync.
-func (store *Store) SetMetadata(key uint64, value []byte) error {
+// MetadataWrite stores a value of the caller's, or removes it if Value is nil.
+type MetadataWrite struct {
+	Key   uint64
+	Value []byte
+}
+
+// SetMetadata commits writes together, in order. They survive a crash only if all earlier updates do, and are durable after Sync.
+func (store *Store) SetMetadata(writes ...MetadataWrite) error {
 	return store.updateIndex(func(update *indexUpdate) error {
-		if value == nil {
-			update.deleteKey(makeKey(prefixMetadata, key))
-		} else {
-			update.setKey(makeKey(prefixMetadata, key), value)
+		for _, write := range writes {
+			if write.Value == nil {
+				update.deleteKey(makeKey(prefixMetadata, write.Key))
+			} else {
+				update.setKey(makeKey(prefixMetadata, write.Key), write.Value)
+			}
 		}
 		return nil
 	})

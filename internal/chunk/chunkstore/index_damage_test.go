@@ -21,7 +21,7 @@ func TestOpenRebuildsIndexWithDamagedMetadata(t *testing.T) {
 	for key := range uint64(valueCount) {
 		value := make([]byte, valueSize)
 		_, _ = random.Read(value)
-		require.NoError(t, store.SetMetadata(key, value))
+		require.NoError(t, store.SetMetadata(MetadataWrite{key, value}))
 	}
 	require.NoError(t, errors.Join(store.index.Flush(), store.Close()))
 
