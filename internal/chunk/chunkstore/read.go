@@ -1,14 +1,12 @@
 package chunkstore
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"slices"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/mem"
 
 	"github.com/kivane/kivo/internal/chunk"
@@ -195,26 +193,6 @@ func (store *Store) visitIDs(start, end []byte, getID func(key, value []byte) ch
 		}
 		start = nextStart
 	}
-}
-
-// Scrub verifies the chunks in the next segment after position, at the byte
-// rate of limiter, and marks damaged ones. A pass starts at position 0, and has
-// ended when nextPosition is 0. The limiter's burst must be at least the chunk size limit.
-func (store *Store) Scrub(ctx context.Context, position uint64, limiter *rate.Limiter) (nextPosition uint64, err error) {
-	err = store.scanRange(makeKey(prefixLocation, position+1), []byte{prefixLocation + 1}, func(key, _ []byte) bool {
-		nextPosition = decodeInteger(key, 0)
-		return false
-	})
-	if err != nil || nextPosition == 0 {
-		return 0, err
-	}
-	return nextPosition, store.visitRecords(segmentID(nextPosition), segmentID(nextPosition+1), func(found entry) error {
-		if err := limiter.WaitN(ctx, max(found.reference.Size, chunk.BlockSize)); err != nil {
-			return err
-		}
-		_, err := store.VerifyChunk(found.reference)
-		return err
-	})
 }
 
 // VerifyChunk reports whether the disk has a copy that matches the checksums of reference. It marks a copy that does not as damaged.

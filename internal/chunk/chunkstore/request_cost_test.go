@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/chunk"
 )
@@ -96,4 +98,30 @@ func TestCachedEntriesFollowEveryChangeOfTheIndex(t *testing.T) {
 			require.Equal(t, expected, cached, "%v after change %d", id, index)
 		}
 	}
+}
+
+func TestScrubSharesReadsAmongSmallChunksAndMarksOnlyTheDamagedOne(t *testing.T) {
+	const chunkCount, chunkSize, damagedIndex = 100, 10_000, 40
+	var readCount atomic.Int64
+	disk := countSegmentOperations(errorfs.OpFileReadAt, &readCount)
+	store := openStore(t, disk)
+	defer store.Close()
+	var references []chunk.Reference
+	for counter := range uint64(chunkCount) {
+		references = append(references, putChunk(t, store, counter, chunkSize))
+	}
+	damaged, err := store.getCachedEntry(references[damagedIndex].ID)
+	require.NoError(t, err)
+	file, err := disk.OpenReadWrite(store.getSegmentPath(damaged.location.segment), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damaged bytes"), damaged.location.offset+chunkSize/2)
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	for position, isFirst := uint64(0), true; isFirst || position != 0; isFirst = false {
+		position, err = store.Scrub(t.Context(), position, rate.NewLimiter(rate.Inf, 0))
+		require.NoError(t, err)
+	}
+	require.Less(t, readCount.Load(), int64(chunkCount/10))
+	requireState(t, store, references[damagedIndex], StateDamaged)
+	require.EqualValues(t, 1, store.GetGroupSummary(damaged.reference.Group).DamagedCount)
 }
