@@ -64,7 +64,7 @@ func (replica *Replica) Locate(inode volume.InodeID) *metapb.Location {
 		}
 	}
 	if replica.migration != nil {
-		location.WriteRates = replica.migration.traffic.GetRates(inode)
+		location.WriteRates = replica.migration.getWriteRates(inode)
 	}
 	return location
 }

@@ -10,9 +10,9 @@ import (
 
 // The events of this file need a replica with state.
 
-// PlanOwnership starts a round of the ownership policy, and returns nil unless the replica leads.
-// The caller starts one round per ownership.BucketDuration.
-func (replica *Replica) PlanOwnership(hub volume.Region, now time.Time) *OwnershipRound {
+// StartOwnershipRound returns a round of the ownership policy, or nil unless the replica leads.
+// The caller starts one round per ownership.BucketDuration, once the previous one has ended.
+func (replica *Replica) StartOwnershipRound(now time.Time) *OwnershipRound {
 	if !replica.role.IsLeader {
 		replica.migration = nil
 		return nil
@@ -20,10 +20,13 @@ func (replica *Replica) PlanOwnership(hub volume.Region, now time.Time) *Ownersh
 	if replica.migration == nil {
 		replica.migration = newMigrationPlanner(replica.id, now)
 	}
-	handoffs, round := replica.migration.startRound(replica.state.Records, hub, now)
-	replica.proposeHandoffs(now, handoffs...)
+	return replica.migration.startRound(replica.state.Records)
+}
+
+// AdoptOwnershipPlan proposes the handoffs of the current round, whose Plan has returned. One of a record that has changed since fails.
+func (replica *Replica) AdoptOwnershipPlan(round *OwnershipRound, now time.Time) {
+	replica.proposeHandoffs(now, replica.migration.adoptPlan(replica.state.Records, round, now)...)
 	replica.migration.pins.advance(replica.store, round)
-	return round
 }
 
 // CompareWithParents makes inodes, which are some of the current round's, follow their parents in this shard.

@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -21,13 +22,21 @@ const (
 	maxRoundHandoffCount = 1024
 	// exportPeriod is the time for which a subtree that left its parent's assigned region still counts toward the parent, which may be about to follow.
 	exportPeriod = 10 * time.Second
+	// maxUncountedWriteCount bounds the writes that wait for the next round. Further ones are ignored.
+	maxUncountedWriteCount = 256 << 10
 )
 
 // migrationPlanner is the leader's input to the ownership policy, and returns the handoffs that it calls for. A new leader has no history.
 type migrationPlanner struct {
 	shard     volume.ShardID
-	traffic   *ownership.Traffic
 	startTime time.Time
+	// trafficMu guards traffic, which OwnershipRound.Plan updates beside the replica.
+	trafficMu sync.Mutex
+	traffic   *ownership.Traffic
+	// uncountedWrites have been applied since the last round started.
+	uncountedWrites []subtreeWrites
+	// busyInodes had the most writes in the last round.
+	busyInodes []volume.InodeID
 	// activeTimes holds the last write seen below each record.
 	activeTimes map[volume.InodeID]time.Time
 	// parentAssignedRegions holds the assigned region of the foreign parent of each active top.
@@ -41,6 +50,12 @@ type migrationPlanner struct {
 	pins       pinScan
 }
 
+// subtreeWrites are writes to the first inode of chain.
+type subtreeWrites struct {
+	chain  shardstate.Chain
+	counts ownership.Counts
+}
+
 func newMigrationPlanner(shard volume.ShardID, now time.Time) *migrationPlanner {
 	return &migrationPlanner{
 		shard: shard, traffic: ownership.NewTraffic(), startTime: now, activeTimes: map[volume.InodeID]time.Time{},
@@ -50,10 +65,30 @@ func newMigrationPlanner(shard volume.ShardID, now time.Time) *migrationPlanner 
 
 // OwnershipRound is one run of the ownership policy.
 type OwnershipRound struct {
-	plan *ownership.Plan
+	planner *migrationPlanner
+	records *ownership.Records
+	writes  []subtreeWrites
+	// Plan sets these.
+	plan       *ownership.Plan
+	busyInodes []volume.InodeID
 	// Inodes are to be passed to CompareWithParents, which adds to Requests the questions about parents in other shards.
 	Inodes   []volume.InodeID
 	Requests map[volume.ShardID]*metapb.TrafficRequest
+}
+
+// Plan counts the round's writes and evaluates the traffic. That takes milliseconds, so it may run concurrently with the replica's events.
+func (round *OwnershipRound) Plan(hub volume.Region) {
+	round.planner.trafficMu.Lock()
+	defer round.planner.trafficMu.Unlock()
+	traffic := round.planner.traffic
+	for _, writes := range round.writes {
+		traffic.Record(writes.chain, writes.counts)
+	}
+	round.records.View(func() {
+		traffic.Advance(round.records)
+		round.plan = traffic.PlanMoves(round.records, hub)
+	})
+	round.busyInodes = traffic.GetBusiest(maxReportedCount)
 }
 
 func (round *OwnershipRound) getRequest(shard volume.ShardID) *metapb.TrafficRequest {
@@ -89,23 +124,41 @@ func (planner *migrationPlanner) recordWrite(state *shardstate.State, chain shar
 	}
 	var counts ownership.Counts
 	counts[origin] = 1
-	planner.traffic.Record(chain, counts)
+	planner.addWrites(chain, counts)
 }
 
-// startRound returns the handoffs that the traffic calls for, and the rest of the round.
-func (planner *migrationPlanner) startRound(records *ownership.Records, hub volume.Region, now time.Time) ([]*metapb.SetRecord, *OwnershipRound) {
-	planner.traffic.Advance(records)
-	plan := planner.traffic.PlanMoves(records, hub)
+func (planner *migrationPlanner) addWrites(chain shardstate.Chain, counts ownership.Counts) {
+	if len(planner.uncountedWrites) < maxUncountedWriteCount {
+		planner.uncountedWrites = append(planner.uncountedWrites, subtreeWrites{chain, counts})
+	}
+}
+
+func (planner *migrationPlanner) getWriteRates(inode volume.InodeID) []float64 {
+	planner.trafficMu.Lock()
+	defer planner.trafficMu.Unlock()
+	return planner.traffic.GetRates(inode)
+}
+
+func (planner *migrationPlanner) startRound(records *ownership.Records) *OwnershipRound {
+	round := &OwnershipRound{planner: planner, records: records, writes: planner.uncountedWrites, Requests: map[volume.ShardID]*metapb.TrafficRequest{}}
+	planner.uncountedWrites = make([]subtreeWrites, 0, len(round.writes))
+	return round
+}
+
+// adoptPlan sets the rest of round, and returns the handoffs that the traffic calls for.
+func (planner *migrationPlanner) adoptPlan(records *ownership.Records, round *OwnershipRound, now time.Time) []*metapb.SetRecord {
+	plan := round.plan
+	planner.busyInodes = round.busyInodes
 	for _, inode := range plan.Active {
 		planner.activeTimes[inode] = now
 	}
-	requests := map[volume.ShardID]*metapb.TrafficRequest{}
 	for id := range planner.parentHandoffs {
-		requests[id] = &metapb.TrafficRequest{Shard: uint32(id)}
+		round.getRequest(id)
 	}
 	inodes := slices.Concat(planner.takeSweepBatch(records, now), plan.Active, slices.Collect(maps.Keys(plan.Tops)))
 	slices.Sort(inodes)
-	return plan.Moves[:min(len(plan.Moves), maxRoundHandoffCount)], &OwnershipRound{plan: plan, Inodes: slices.Compact(inodes), Requests: requests}
+	round.Inodes = slices.Compact(inodes)
+	return plan.Moves[:min(len(plan.Moves), maxRoundHandoffCount)]
 }
 
 // compareWithParent returns the handoff, or nil, by which inode follows its parent. A parent in another shard is added to the round's requests.
@@ -194,5 +247,5 @@ func (planner *migrationPlanner) importTraffic(child *metapb.ChildTraffic, chain
 	for region, count := range child.WriteCounts {
 		counts[region] = int32(count)
 	}
-	planner.traffic.Record(slices.Insert(chain, 0, volume.InodeID(child.Child)), counts)
+	planner.addWrites(slices.Insert(chain, 0, volume.InodeID(child.Child)), counts)
 }

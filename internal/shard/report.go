@@ -73,7 +73,7 @@ func (replica *Replica) GetReport(now time.Time) Report {
 		ClientDelays:     slices.Clone(replica.report.delays),
 	}
 	if replica.migration != nil {
-		report.BusyInodes = replica.migration.traffic.GetBusiest(maxReportedCount)
+		report.BusyInodes = replica.migration.busyInodes
 	}
 	for assignedRegion := range volume.AllRegions.All() {
 		if replica.state.Regions.GetOwner(assignedRegion) != assignedRegion {

@@ -21,7 +21,11 @@ type TrafficExchanger func(ctx context.Context, request *metapb.TrafficRequest) 
 func (driver *Driver) MigrateOwnership(ctx context.Context, hub volume.Region, exchange TrafficExchanger) {
 	// A replica that has lost its state meanwhile skips the rest of the round.
 	var round *shard.OwnershipRound
-	if driver.handleWithState(func(now time.Time) { round = driver.replica.PlanOwnership(hub, now) }) != nil || round == nil {
+	if driver.handleWithState(func(now time.Time) { round = driver.replica.StartOwnershipRound(now) }) != nil || round == nil {
+		return
+	}
+	round.Plan(hub)
+	if driver.handleWithState(func(now time.Time) { driver.replica.AdoptOwnershipPlan(round, now) }) != nil {
 		return
 	}
 	for inodes := range slices.Chunk(round.Inodes, comparisonBatchSize) {

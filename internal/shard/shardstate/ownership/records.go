@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"maps"
+	"sync"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -15,6 +16,8 @@ const DefaultInode volume.InodeID = 0
 
 // Records is the replicated set of a shard's ownership records. The records are immutable.
 type Records struct {
+	// mu is held by changes and by View. The goroutine that makes the changes reads without it.
+	mu sync.Mutex
 	// byInode always contains DefaultInode.
 	byInode map[volume.InodeID]*metapb.OwnershipRecord
 }
@@ -29,6 +32,13 @@ func LoadRecords(store kv.Reader) *Records {
 		return true
 	})
 	return records
+}
+
+// View lets read use the records on any goroutine. Changes wait for it.
+func (records *Records) View(read func()) {
+	records.mu.Lock()
+	defer records.mu.Unlock()
+	read()
 }
 
 // Get returns the record on inode itself, or nil.
@@ -57,6 +67,8 @@ func (records *Records) All() iter.Seq2[volume.InodeID, *metapb.OwnershipRecord]
 
 // Set stores record on inode.
 func (records *Records) Set(store kv.Writer, inode volume.InodeID, record *metapb.OwnershipRecord) {
+	records.mu.Lock()
+	defer records.mu.Unlock()
 	records.byInode[inode] = record
 	kv.SetMessage(store, encodeRecordKey(inode), record)
 }
@@ -64,6 +76,8 @@ func (records *Records) Set(store kv.Writer, inode volume.InodeID, record *metap
 // Remove deletes the record on inode, if it has one. The default record stays.
 func (records *Records) Remove(store kv.Writer, inode volume.InodeID) {
 	if inode != DefaultInode && records.byInode[inode] != nil {
+		records.mu.Lock()
+		defer records.mu.Unlock()
 		delete(records.byInode, inode)
 		store.Delete(encodeRecordKey(inode))
 	}
