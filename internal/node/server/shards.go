@@ -16,7 +16,7 @@ func (node *Node) startShards() error {
 		Node: node.ID, Region: node.Region, ClusterMap: node.ClusterMap, IsTrusted: node.isTrusted,
 		Services: node.Services, Pool: node.Pool, Mesh: node.Mesh, Logger: node.Logger, Metrics: node.Metrics,
 		Authenticate: node.control.Authenticate, GetSigner: node.control.GetSigner,
-		IsShardFull: node.isShardFull, RetentionMode: node.Config.LeaseRetention, Fail: node.Fail,
+		IsShardFull: node.isShardFull, RetentionMode: node.Config.LeaseRetention, RecordCacheSize: int(node.Config.CacheSize / 2), Fail: node.Fail,
 	})
 	node.raftHost.RegisterShardFactory(node.shards.NewStateMachine)
 	node.OnDrain(node.shards.ReleaseRegionLease)

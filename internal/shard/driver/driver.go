@@ -23,6 +23,8 @@ type Driver struct {
 	metrics  *shard.Metrics
 	fail     func(err error)
 	liveness *shard.Liveness
+	// cacheSize is the size target of store, in bytes.
+	cacheSize int
 	// report is the last one that was made, or nil if the replica had no state then.
 	report   atomic.Pointer[shard.Report]
 	inbox    inbox
@@ -46,11 +48,12 @@ type Driver struct {
 }
 
 // New starts the replica of group, and sets environment.Propose. fail stops the node because of a state that this release cannot run on.
-func New(group raftgroup.Group, environment shard.Environment, fail func(err error)) *Driver {
+// cacheSize is the replica's share of the node's memory for records, in bytes.
+func New(group raftgroup.Group, environment shard.Environment, cacheSize int, fail func(err error)) *Driver {
 	id := volume.ShardID(group.ID())
 	environment.Propose = group.Propose
 	driver := &Driver{
-		id: id, group: group, metrics: environment.Metrics, fail: fail,
+		id: id, group: group, metrics: environment.Metrics, fail: fail, cacheSize: min(max(cacheSize, minCacheSize), maxCacheSize),
 		inbox:   newInbox(),
 		closed:  make(chan struct{}),
 		replica: shard.NewReplica(id, rand.Uint64(), environment),
@@ -68,7 +71,7 @@ func New(group raftgroup.Group, environment shard.Environment, fail func(err err
 
 // Restore implements raftgroup.StateMachine.
 func (driver *Driver) Restore(stored kv.Reader, appliedIndex uint64) {
-	store := kv.NewCache(timedStore{stored, &driver.preloads.meanReadDuration}, cacheSize)
+	store := kv.NewCache(timedStore{stored, &driver.preloads.meanReadDuration}, driver.cacheSize)
 	namespace.FilterEntries(store)
 	state, err := shardstate.Load(driver.id, store)
 	if err != nil {

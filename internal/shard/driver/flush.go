@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// cacheSize is the bytes of recently used records that a replica keeps above the node's block cache.
-	cacheSize = 2 << 20
+	// A replica keeps between minCacheSize and maxCacheSize bytes of recently used records above the node's block cache.
+	// Each miss reads Pebble under the mutex, and the collector scans each record. journal/node-cost.md has the measurements.
+	minCacheSize, maxCacheSize = 2 << 20, 16 << 20
 	// Writes are flushed after flushInterval or at flushSize bytes. The log holds them until then.
 	flushInterval = time.Second
 	flushSize     = 2 << 20

@@ -42,6 +42,8 @@ type Options struct {
 	// IsShardFull reports whether a replica of the shard has no disk space for more metadata.
 	IsShardFull   func(volume.ShardID) bool
 	RetentionMode volume.RetentionMode
+	// RecordCacheSize is the bytes that the replicas keep of their records, if the node has every shard.
+	RecordCacheSize int
 	// Fail stops the node.
 	Fail func(err error)
 }
@@ -81,7 +83,7 @@ func (host *Host) NewStateMachine(group raftgroup.Group) raftgroup.StateMachine 
 		Region: host.Region, Logger: host.Logger, Metrics: host.replicaMetrics,
 		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, GetNearestRegion: host.Mesh.GetNearestRegion,
 		GetRoundTrips: host.Mesh.GetRoundTrips, RetentionMode: host.RetentionMode, EntryVersion: volume.BaseClusterVersion,
-	}, host.Fail)
+	}, host.RecordCacheSize/len(host.ClusterMap.Get().Shards), host.Fail)
 	host.replicas[replica.ID()].Store(replica)
 	return hostedReplica{replica, host}
 }

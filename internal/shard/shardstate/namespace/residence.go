@@ -13,11 +13,11 @@ var residentQueues = []metapb.Queue{metapb.Queue_QUEUE_INTENTS, metapb.Queue_QUE
 // IsQueueResident reports whether GetResidentPrefixes covers queue.
 func IsQueueResident(queue metapb.Queue) bool { return slices.Contains(residentQueues, queue) }
 
-// GetResidentPrefixes returns the key prefixes of the tables that hold only work in progress.
+// GetResidentPrefixes returns the key prefixes of the tables that hold only work in progress, or rows of live sessions.
 func GetResidentPrefixes() [][]byte {
 	prefixes := [][]byte{
 		makeKey(tableKeyLocks), makeKey(tableIntents), makeKey(tableRefusals), makeKey(tableUndo), makeKey(tableRollbacks),
-		makeKey(tableWaiters), makeKey(tableWaitQueues),
+		makeKey(tableWaiters), makeKey(tableWaitQueues), makeKey(tableSweepLowWatermarks),
 	}
 	for _, queue := range residentQueues {
 		prefixes = append(prefixes, makeKey(tableQueues, uint64(queue)))
