@@ -13,6 +13,8 @@ const (
 	// Writes are flushed after flushInterval or at flushSize bytes. The log holds them until then.
 	flushInterval = time.Second
 	flushSize     = 2 << 20
+	// finishStepCount is the number of flushed records that one batch or tick releases. All at once would stop a busy shard for milliseconds.
+	finishStepCount = 256
 	// maxDirtySize is the bytes at which apply waits for the flush in progress.
 	maxDirtySize = 8 * flushSize
 )
@@ -59,7 +61,7 @@ func (driver *Driver) flushIfDueLocked(now time.Time) {
 	}
 	select {
 	case <-driver.flush.done:
-		driver.store.FinishFlush()
+		driver.store.FinishFlushStep(finishStepCount)
 		if driver.store.GetDirtySize() >= flushSize || now.Sub(driver.flush.startTime) >= flushInterval {
 			driver.startFlushLocked(now)
 		}

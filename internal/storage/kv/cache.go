@@ -33,7 +33,9 @@ type Cache struct {
 	dirty     []*record
 	dirtySize int
 	flushing  []pair
-	// flushCount counts the finished flushes that had writes.
+	// finishedCount is the number of pairs of flushing that FinishFlushStep has handled.
+	finishedCount int
+	// flushCount counts the flushes with writes that have begun to finish.
 	flushCount uint64
 	// probe collects the misses during StartFetch, and is otherwise nil.
 	probe *Fetch

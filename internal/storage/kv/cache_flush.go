@@ -48,11 +48,15 @@ func (cache *Cache) StartFlush() Flush {
 }
 
 // FinishFlush tells the cache that the writes of the last StartFlush have reached the base.
-func (cache *Cache) FinishFlush() {
-	if len(cache.flushing) > 0 {
+func (cache *Cache) FinishFlush() { cache.FinishFlushStep(len(cache.flushing)) }
+
+// FinishFlushStep is FinishFlush for at most maxCount of the writes, which bounds its time. The others stay in memory until a later call.
+func (cache *Cache) FinishFlushStep(maxCount int) {
+	if len(cache.flushing) > 0 && cache.finishedCount == 0 {
 		cache.flushCount++
 	}
-	for _, written := range cache.flushing {
+	end := min(cache.finishedCount+maxCount, len(cache.flushing))
+	for _, written := range cache.flushing[cache.finishedCount:end] {
 		current := written.source
 		if current.isFlushing = false; !current.isDirty {
 			current.guard.check(current.key, current.message)
@@ -60,8 +64,10 @@ func (cache *Cache) FinishFlush() {
 		}
 		cache.updateResidence(current)
 	}
-	cache.flushing = nil
-	cache.filter.finishScans()
+	if cache.finishedCount = end; end == len(cache.flushing) {
+		cache.flushing, cache.finishedCount = nil, 0
+		cache.filter.finishScans()
+	}
 }
 
 // WriteTo encodes the writes and adds them to batch in key order, which a memtable inserts fastest. It must precede FinishFlush.
