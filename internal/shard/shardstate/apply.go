@@ -145,7 +145,7 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 	if apply.IsFenced(session) {
 		return Fenced
 	}
-	stored := apply.getSessionResults(apply.store, session)
+	stored := apply.sessions.getResults(session)
 	if operation.Sequence < stored.lowWatermark {
 		return Refused
 	}

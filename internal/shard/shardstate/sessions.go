@@ -14,21 +14,31 @@ import (
 // maxResultCount bounds the stored results of one session. Further operations are blocked until its low watermark rises.
 const maxResultCount = 64 << 10
 
-// sessionResults is what makes one session's operations run exactly once. It is loaded on first use.
+// sessionResults is what makes one session's operations run exactly once.
 type sessionResults struct {
 	session      volume.SessionID
 	lowWatermark uint64
 	// results is in ascending order of sequences.
 	results []sessionResult
+
+	// These describe the difference to the store: unsavedCount of results are missing there, and obsoleteSequences remain.
+	savedLowWatermark uint64
+	unsavedCount      int
+	obsoleteSequences []uint64
+	isSaveDeferred    bool
 }
 
 type sessionResult struct {
 	sequence uint64
 	// result is shared with the store, and never modified.
-	result *metapb.OperationResult
+	result  *metapb.OperationResult
+	isSaved bool
 }
 
 func (stored *sessionResults) search(sequence uint64) (position int, isFound bool) {
+	if count := len(stored.results); count == 0 || stored.results[count-1].sequence < sequence {
+		return count, false // Most operations are their session's newest.
+	}
 	return slices.BinarySearchFunc(stored.results, sequence, func(other sessionResult, target uint64) int {
 		return cmp.Compare(other.sequence, target)
 	})
@@ -42,22 +52,36 @@ func (stored *sessionResults) find(sequence uint64) *metapb.OperationResult {
 	return nil
 }
 
-func (state *State) getSessionResults(store kv.Reader, session volume.SessionID) *sessionResults {
-	if loaded := state.sessions[session]; loaded != nil {
-		return loaded
+// sessionTable holds the results of every session that has any. Only loadSessionTable reads their rows.
+type sessionTable map[volume.SessionID]*sessionResults
+
+func loadSessionTable(store kv.Reader) sessionTable {
+	table := sessionTable{}
+	getResults := func(key []byte) *sessionResults {
+		return table.getResults(volume.SessionID(binary.BigEndian.Uint64(key[1:])))
 	}
-	loaded := &sessionResults{session: session}
-	if value, isFound := store.Get(encodeSessionKey(lowWatermarkPrefix, session)); isFound {
+	store.Scan([]byte{lowWatermarkPrefix}, []byte{lowWatermarkPrefix + 1}, func(key, value []byte) bool {
+		loaded := getResults(key)
 		loaded.lowWatermark = binary.BigEndian.Uint64(value)
-	}
-	store.Scan(loaded.encodeResultKey(loaded.lowWatermark), encodeSessionKey(resultPrefix, session+1), func(key, value []byte) bool {
-		sequence, result := binary.BigEndian.Uint64(key[len(key)-8:]), &metapb.OperationResult{}
-		kv.Decode(key, value, result)
-		loaded.results = append(loaded.results, sessionResult{sequence, result})
+		loaded.savedLowWatermark = loaded.lowWatermark
 		return true
 	})
-	state.sessions[session] = loaded
-	return loaded
+	store.Scan([]byte{resultPrefix}, []byte{resultPrefix + 1}, func(key, value []byte) bool {
+		loaded, result := getResults(key), &metapb.OperationResult{}
+		kv.Decode(key, value, result)
+		loaded.results = append(loaded.results, sessionResult{binary.BigEndian.Uint64(key[len(key)-8:]), result, true})
+		return true
+	})
+	return table
+}
+
+func (table sessionTable) getResults(session volume.SessionID) *sessionResults {
+	found := table[session]
+	if found == nil {
+		found = &sessionResults{session: session}
+		table[session] = found
+	}
+	return found
 }
 
 // raiseLowWatermark forgets the results below lowWatermark.
@@ -66,20 +90,55 @@ func (stored *sessionResults) raiseLowWatermark(store kv.Writer, lowWatermark ui
 		return
 	}
 	stored.lowWatermark = lowWatermark
-	kv.Set(store, encodeSessionKey(lowWatermarkPrefix, stored.session), binary.BigEndian.AppendUint64(nil, lowWatermark))
 	count, _ := stored.search(lowWatermark)
-	stored.deleteOldest(store, count)
+	stored.deleteOldest(count)
+	stored.deferSave(store)
 }
 
 func (stored *sessionResults) add(store kv.Writer, sequence uint64, result *metapb.OperationResult) {
 	position, _ := stored.search(sequence)
-	stored.results = slices.Insert(stored.results, position, sessionResult{sequence, result})
-	kv.Put(store, stored.encodeResultKey(sequence), result)
+	stored.results = slices.Insert(stored.results, position, sessionResult{sequence, result, false})
+	stored.unsavedCount++
+	stored.deferSave(store)
 }
 
-func (stored *sessionResults) deleteOldest(store kv.Writer, count int) {
+// deferSave lets the operations between two flushes share their writes.
+func (stored *sessionResults) deferSave(store kv.Writer) {
+	if !stored.isSaveDeferred {
+		stored.isSaveDeferred = true
+		kv.Defer(store, stored)
+	}
+}
+
+// WriteRows implements kv.RowOwner.
+func (stored *sessionResults) WriteRows(rows *kv.Rows) {
+	switch key := encodeSessionKey(lowWatermarkPrefix, stored.session); stored.lowWatermark {
+	case stored.savedLowWatermark:
+	case 0:
+		rows.Delete(key)
+	default:
+		rows.Set(key, binary.BigEndian.AppendUint64(nil, stored.lowWatermark))
+	}
+	for _, sequence := range stored.obsoleteSequences {
+		rows.Delete(stored.encodeResultKey(sequence))
+	}
+	for position := len(stored.results) - 1; stored.unsavedCount > 0; position-- {
+		if current := &stored.results[position]; !current.isSaved {
+			current.isSaved = true
+			stored.unsavedCount--
+			rows.Put(stored.encodeResultKey(current.sequence), current.result)
+		}
+	}
+	stored.savedLowWatermark, stored.obsoleteSequences, stored.isSaveDeferred = stored.lowWatermark, stored.obsoleteSequences[:0], false
+}
+
+func (stored *sessionResults) deleteOldest(count int) {
 	for _, oldest := range stored.results[:count] {
-		kv.Delete(store, stored.encodeResultKey(oldest.sequence))
+		if oldest.isSaved {
+			stored.obsoleteSequences = append(stored.obsoleteSequences, oldest.sequence)
+		} else {
+			stored.unsavedCount--
+		}
 	}
 	// Moving the others keeps the array, and costs no more than the deletions.
 	if len(stored.results) <= 2*count {
@@ -95,11 +154,10 @@ func (stored *sessionResults) encodeResultKey(sequence uint64) []byte {
 }
 
 func (state *State) deleteSessionResults(store kv.Writer, session volume.SessionID) {
-	stored := state.getSessionResults(store, session)
-	stored.deleteOldest(store, len(stored.results))
-	if stored.lowWatermark != 0 {
-		store.Delete(encodeSessionKey(lowWatermarkPrefix, session))
-	}
+	stored := state.sessions.getResults(session)
+	stored.deleteOldest(len(stored.results))
+	stored.lowWatermark = 0
+	stored.deferSave(store)
 	delete(state.sessions, session)
 }
 

@@ -38,7 +38,7 @@ type State struct {
 
 	shard         volume.ShardID
 	isInitialized bool
-	sessions      map[volume.SessionID]*sessionResults
+	sessions      sessionTable
 	fenced        sessionSet
 	writeRights   *lease.WriteRights
 	unsavedFiles  map[volume.InodeID]unsavedFile
@@ -80,7 +80,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		Tenants:       namespace.LoadTenants(store),
 		shard:         shard,
 		isInitialized: isInitialized,
-		sessions:      map[volume.SessionID]*sessionResults{},
+		sessions:      loadSessionTable(store),
 		fenced:        loadSessionSet(store),
 		writeRights:   lease.LoadWriteRights(store),
 		unsavedFiles:  loadUnsavedFiles(store),
@@ -93,7 +93,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 
 // GetResidentPrefixes returns the key prefixes of the small tables whose records are short-lived or usually absent.
 func GetResidentPrefixes() [][]byte {
-	return append(namespace.GetResidentPrefixes(), []byte{resultPrefix}, []byte{kv.LockBase})
+	return append(namespace.GetResidentPrefixes(), []byte{kv.LockBase})
 }
 
 // IsFenced reports whether the shard refuses all further operations of session.

@@ -33,6 +33,8 @@ type Cache struct {
 	dirty     []*record
 	dirtySize int
 	flushing  []pair
+	// rowOwners have writes for the next flush.
+	rowOwners []RowOwner
 	// finishedCount is the number of pairs of flushing that FinishFlushStep has handled.
 	finishedCount int
 	// flushCount counts the flushes with writes that have begun to finish.

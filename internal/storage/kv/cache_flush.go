@@ -21,6 +21,7 @@ func (current *record) getPair() pair {
 // Flush is the writes that bring the base of a Cache up to date. The cache does not touch it before FinishFlush.
 type Flush struct {
 	pairs []pair
+	rows  Rows
 	base  Reader
 	scans []prefixScan
 }
@@ -44,7 +45,7 @@ func (cache *Cache) StartFlush() Flush {
 	}
 	clear(cache.dirty)
 	cache.dirty, cache.dirtySize = cache.dirty[:0], 0
-	return Flush{pairs: cache.flushing, base: cache.base, scans: cache.filter.startScans()}
+	return Flush{pairs: cache.flushing, rows: cache.takeDeferredRows(), base: cache.base, scans: cache.filter.startScans()}
 }
 
 // FinishFlush tells the cache that the writes of the last StartFlush have reached the base.
@@ -72,9 +73,15 @@ func (cache *Cache) FinishFlushStep(maxCount int) {
 
 // WriteTo encodes the writes and adds them to batch in key order, which a memtable inserts fastest. It must precede FinishFlush.
 func (flush Flush) WriteTo(batch Writer) {
-	slices.SortFunc(flush.pairs, func(left, right pair) int { return bytes.Compare(left.key, right.key) })
-	for index := range flush.pairs {
-		if written := &flush.pairs[index]; written.isPresent() {
+	writePairs(batch, flush.pairs)
+	writePairs(batch, flush.rows.pairs)
+}
+
+// writePairs sorts pairs, whose keys are distinct.
+func writePairs(batch Writer, pairs []pair) {
+	slices.SortFunc(pairs, func(left, right pair) int { return bytes.Compare(left.key, right.key) })
+	for index := range pairs {
+		if written := &pairs[index]; written.isPresent() {
 			batch.Set(written.key, written.encode(written.key))
 		} else {
 			batch.Delete(written.key)
