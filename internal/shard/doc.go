@@ -39,7 +39,7 @@
 // A replica keeps recent reads and writes in memory, and stores the writes about once a second. After a crash it applies the log again
 // from the last stored index. A Bloom filter of the directories in which lookups often miss proves new names absent without a read.
 // Inodes, counters and other short-lived records stay decoded until they are stored. Readers share them, so apply changes a copy.
-// While reads of the store average over 60 µs, the records of lookups, inode reads and committed entries are preloaded without the
+// While reads of the store wait for the disk for over 60 µs on average, the records of lookups, inode reads and committed entries are preloaded without the
 // replica's mutex, many at a time. Listings, revalidations and the checks before a proposal still read under it.
 //
 // The replicas of a node share a pool of workers. One worker applies the entries of all shards in turn and writes the responses. Work

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -13,7 +15,7 @@ import (
 // A read of the store under the mutex delays every request of the shard. So while such reads reach the disk,
 // the records of point reads and of committed entries are loaded without it.
 const (
-	// slowReadDuration is the mean duration of a read from which preloading pays for its goroutines. One from memory takes about 15 µs.
+	// slowReadDuration is the mean wait of a read from which preloading pays for its probes and goroutines.
 	slowReadDuration = 60 * time.Microsecond
 	// A read counts with the weight 1/readWeightDivisor and with at most maxReadDuration, so that one preemption does not make the store slow.
 	readWeightDivisor = 32
@@ -33,15 +35,27 @@ type timedStore struct {
 }
 
 func (store timedStore) Get(key []byte) ([]byte, bool) {
-	start := time.Now()
+	start, sleepCount := time.Now(), countThreadSleeps()
 	value, isFound := store.Reader.Get(key)
-	store.meanDuration.Add((int64(min(time.Since(start), maxReadDuration)) - store.meanDuration.Load()) / readWeightDivisor)
+	duration := min(time.Since(start), maxReadDuration)
+	if duration < maxReadDuration && countThreadSleeps() == sleepCount {
+		// On a busy host a read from memory takes as long as one from a fast disk, but the probes would cost more than they save.
+		duration = 0
+	}
+	store.meanDuration.Add((int64(duration) - store.meanDuration.Load()) / readWeightDivisor)
 	return value, isFound
+}
+
+// countThreadSleeps returns the voluntary context switches of the calling thread, which include its waits for the disk.
+func countThreadSleeps() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_THREAD, &usage) // It fails only for invalid arguments.
+	return usage.Nvcsw
 }
 
 type preloadState struct {
 	meanReadDuration atomic.Int64
-	// requests has the goroutines that may read the store. The driver's mutex guards their count.
+	// requests has the goroutines that may read the store. The driver's mutex guards the count of the preloading requests.
 	requests     sync.WaitGroup
 	requestCount int
 }
@@ -57,24 +71,18 @@ func (driver *Driver) startFetchLocked(probe func()) *kv.Fetch {
 	return driver.store.StartFetch(probe)
 }
 
-// preload completes fetch, which may be nil, and those that probe then starts. It runs finish as the event that follows the last.
-func (driver *Driver) preload(fetch *kv.Fetch, probe func(), finish func(now time.Time)) {
-	for round := 1; fetch != nil; round++ {
-		driver.metrics.CountPreload()
-		driver.readBesideReplica(fetch.ReadBase)
-		driver.handle(func(now time.Time) {
-			fetch.Finish()
-			if fetch = driver.startFetchLocked(probe); fetch == nil || round == maxPreloadRoundCount {
-				fetch = nil
-				finish(now)
-			}
-		})
+// continuePreloadLocked finishes fetch, which is that of round, and returns the next one or nil.
+func (driver *Driver) continuePreloadLocked(fetch *kv.Fetch, round int, probe func()) *kv.Fetch {
+	if fetch.Finish(); round == maxPreloadRoundCount {
+		return nil
 	}
+	return driver.startFetchLocked(probe)
 }
 
 // readBesideReplica runs read without the mutex until preloadTimeout, and then holds the mutex until read returns.
 // A replica whose disk hangs must stop renewing its region lease, because only that makes its clients leave.
 func (driver *Driver) readBesideReplica(read func()) {
+	driver.metrics.CountPreload()
 	isFinished := make(chan struct{})
 	defer close(isFinished)
 	timer := time.AfterFunc(preloadTimeout, func() {
@@ -90,7 +98,10 @@ func (driver *Driver) preloadEntries(batch shard.Committed) {
 	probe := func() { driver.replica.ProbeEntries(batch) }
 	var fetch *kv.Fetch
 	driver.handle(func(time.Time) { fetch = driver.startFetchLocked(probe) })
-	driver.preload(fetch, probe, func(time.Time) {})
+	for round := 1; fetch != nil; round++ {
+		driver.readBesideReplica(fetch.ReadBase)
+		driver.handle(func(time.Time) { fetch = driver.continuePreloadLocked(fetch, round, probe) })
+	}
 }
 
 // serveLocked starts request, now or once its records are loaded.
@@ -100,14 +111,28 @@ func (driver *Driver) serveLocked(attachment *Attachment, request *metapb.Reques
 		probe := func() { driver.replica.ProbeRead(request) }
 		if fetch := driver.startFetchLocked(probe); fetch != nil {
 			state.requestCount++
-			state.requests.Go(func() {
-				driver.preload(fetch, probe, func(now time.Time) {
-					state.requestCount--
-					driver.replica.Serve(attached, request, arrivalTime, now)
-				})
+			driver.preloadRequestLocked(fetch, 1, probe, func(now time.Time) {
+				state.requestCount--
+				driver.replica.Serve(attached, request, arrivalTime, now)
+				driver.advanceLocked(now)
 			})
 			return
 		}
 	}
 	driver.replica.Serve(attached, request, arrivalTime, now)
+}
+
+// preloadRequestLocked completes fetch and those that probe then starts, and runs serve in the event that follows the last.
+// No goroutine waits for the mutex: each would get it only after a wake-up, during which a busy replica would do nothing.
+func (driver *Driver) preloadRequestLocked(fetch *kv.Fetch, round int, probe func(), serve func(now time.Time)) {
+	driver.preloads.requests.Go(func() {
+		driver.readBesideReplica(fetch.ReadBase)
+		driver.submit(func(now time.Time) {
+			if next := driver.continuePreloadLocked(fetch, round, probe); next != nil {
+				driver.preloadRequestLocked(next, round+1, probe, serve)
+			} else {
+				serve(now)
+			}
+		})
+	})
 }
