@@ -33,7 +33,7 @@ and reads of Pebble 0.7%. The scheduler and system calls had 17% each. With one 
 
 No single change is measurable in time. Together, at a third of the peak (`scripts/peak.py --api --duration 8`), they took the nodes from 423, 407 and 409 µs per request to 409, 401 and 403.
 
-The first two are kept. The third, [entry-cost-session-rows.patch](entry-cost-session-rows.patch) for `f3bc4155`, writes those rows once per flush. The benchmark has one session, which is its best case.
+The first two are kept. The third writes those rows once per flush, and [was adopted later](node-cost.md) in another form. The benchmark has one session, which is its best case.
 At the peak a session has about three operations per shard and flush, and the rows of 1,008 sessions would be written in one hold of the mutex.
 
 ## Not built (estimated from the profile)
