@@ -1,0 +1,34 @@
+# What a node does beside its requests
+
+**Problem.** At the peak, a few shards held their mutex for 50 to 94% of the time, and their calls queued for seconds. Profiles of runs that were minutes old
+showed reads of Pebble and the ownership policy under that mutex, and compactions, the scrub and garbage collection beside it.
+
+## The chunk index
+
+Every memtable has keys of all sessions and groups, so each compaction of level 0 rewrote the whole index. A test program indexed 1.3 million chunks, which is ten minutes
+at a third of the peak, from 336 sessions in 256 groups. The figures are CPU time per chunk in each fifth of the run, on a busy host.
+
+| Memtable; sublevels that start a compaction | µs per chunk | Compacted |
+|---|---|---|
+| 4 MiB; 2 (before) | 26, 61, 69, 38, 66 | 2,036 MiB |
+| 4 MiB; 8 | 15, 23, 31, 15, 29 | 588 MiB |
+| 16 MiB; 2 | 16, 23, 28, 20, 25 | 556 MiB |
+| **16 MiB; 4** | 12, 19, 18, 16, 16 | 263 MiB |
+| 16 MiB; 8 | 11, 14, 18, 15, 10 | 134 MiB |
+
+Eight sublevels were not chosen, because each pull of a peer seeks every sublevel once per group.
+
+## The record cache
+
+One shard served 4,200 requests/s of the publisher mix, with another size on each node. These are the reads of Pebble in 30 s, two minutes into the run. The first is the leader's.
+
+| Size | Inodes | Entries | Extents | Low watermarks of sweeps |
+|---|---|---|---|---|
+| 2 MiB (before) | 15,701 | 3,380 | 4,795 | 754 |
+| **16 MiB** | 3,864 | 1,023 | 2,231 | 0 |
+| 64 MiB | 3,488 | 201 | 937 | 0 |
+
+A read cost about 60 µs there, half of it in the memtable's skiplist.
+
+The results and low watermarks of sessions were 118,000 of 370,000 writes to the cache. [An earlier patch](entry-cost.md) deferred them to the flush, but would have put all into the cache in one hold of the mutex.
+They now go straight into the flush's batch. The state loads all sessions at its start, so nothing reads those rows later.
