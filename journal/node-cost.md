@@ -18,6 +18,21 @@ at a third of the peak, from 336 sessions in 256 groups. The figures are CPU tim
 
 Eight sublevels were not chosen, because each pull of a peer seeks every sublevel once per group.
 
+## The state's compactions
+
+A like program wrote the inodes, entries, extents and chunk counters of six minutes at a third of the peak, 1.5 GB, with a flush every 11 s.
+The figures are one node's CPU time per request in each third of the run.
+
+| Sublevels; base level; ratio of the levels | µs per request | Compacted |
+|---|---|---|
+| 2; 128 MiB; 10 (before) | 5.1, 7.9, 9.5 | 8,597 MiB |
+| **4; 128 MiB; 10** | 4.1, 6.5, 7.1 | 6,086 MiB |
+| 4; 256 MiB; 10 | 3.9, 6.3, 8.4 | 6,322 MiB |
+| 4; 128 MiB; 5 | 4.2, 5.7, 7.6 | 5,698 MiB |
+| 8; 256 MiB; 10 | 2.7, 6.0, 7.8 | 5,179 MiB |
+
+Each sublevel adds a filter to a point read and a seek to a scan, so four were chosen. Inline data is most of the bytes; Pebble's value separation would leave it in place, but needs a new table format.
+
 ## The record cache
 
 One shard served 4,200 requests/s of the publisher mix, with another size on each node. These are the reads of Pebble in 30 s, two minutes into the run. The first is the leader's.

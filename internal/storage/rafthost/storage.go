@@ -145,6 +145,8 @@ func (store *storage) newStateOptions() *pebble.Options {
 	options.CacheSize = store.config.Limits.CacheSize + 2*int64(options.MemTableSize)
 	options.MaxOpenFiles = 8192
 	options.LBaseMaxBytes = 128 << 20
+	// Every flush spans all shards, so a compaction of level 0 rewrites the whole base level. This starts one at 4 sublevels, not 2.
+	options.L0CompactionThreshold = 8
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
 	// A flushable ingestion is made durable by the WAL, which this database lacks.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
