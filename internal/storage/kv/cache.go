@@ -136,6 +136,8 @@ func (cache *Cache) write(key []byte, next content) {
 		resident := cache.findLoadedRange(key)
 		current.mayBeStored = resident == nil && !cache.filter.isAbsent(key)
 		current.setResident(resident)
+	} else if !current.isPresent() && current.resident == nil {
+		current.setResident(cache.findLoadedRange(key))
 	}
 	if next.isPresent() {
 		cache.filter.addKey(key)

@@ -89,21 +89,15 @@ func (cache *Cache) loadRange(resident *residentRange) {
 		return
 	}
 	resident.isLoaded = true
+	// The record of an absent key joins the range at its next write.
 	for _, stored := range present {
-		if hash := hashKey(stored.key); cache.findRecord(stored.key, hash) == nil {
-			added := cache.addRecord(stored.key, hash)
-			added.mayBeStored = true
-			added.setContent(stored.content)
+		hash := hashKey(stored.key)
+		current := cache.findRecord(stored.key, hash)
+		if current == nil {
+			current = cache.addRecord(stored.key, hash)
+			current.mayBeStored = true
+			current.setContent(stored.content)
 		}
-	}
-	// Records of absent keys belong to the range too, or a later write could evict them.
-	var members []*record
-	for current := range cache.records.All() {
-		if bytes.HasPrefix(current.key, resident.prefix) {
-			members = append(members, current)
-		}
-	}
-	for _, current := range members {
 		current.setResident(resident)
 		cache.updateResidence(current)
 	}
@@ -117,7 +111,7 @@ func (cache *Cache) unloadRange(resident *residentRange) {
 		if current.resident == resident {
 			released = append(released, current)
 		}
-		return current.resident == resident
+		return bytes.HasPrefix(current.key, resident.prefix)
 	})
 	for _, current := range released {
 		current.setResident(nil)
