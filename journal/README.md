@@ -342,6 +342,7 @@ Bugs:
 - [A CSI target is the volume or refuses writes](csi-standby.md)
 - [kivo cp, sync and rm](bulk-commands.md)
 - [Import](import.md)
+- [What nginx, PHP-FPM and WordPress do in a cut-off region](web-servers.md)
 
 Bugs:
 
@@ -402,7 +403,7 @@ Bugs:
 - [The tail at a load that one machine holds](tail-latency.md)
 - [One client's writes stalled every shard](overload.md)
 - [Where a node's CPU time goes, per request](request-cost.md)
-- [Fewer entries, and less work for each](entry-cost.md) (patches: [entry-cost-session-rows](entry-cost-session-rows.patch))
+- [Fewer entries, and less work for each](entry-cost.md)
 - [The cost of the log and the mesh](message-cost.md)
 - [Ordered reads and upload confirmations share entries](shared-entries.md)
 - [What one shard can apply, and what it does with more](shard-cache.md)
@@ -415,6 +416,7 @@ Bugs:
 - [Round trips of real programs](program-traces.md)
 - [Benchmark history](benchmark-history.md)
 - [Measurements up to the first builds of version 4](benchmark-archive.md)
+- [What a node does beside its requests](node-cost.md)
 
 ## Testing and the code
 

@@ -225,4 +225,31 @@
 //
 // Listings and reads of extents or extended attributes wait while 8 MiB of responses to their client are unsent. A client that then
 // accepts nothing for 3 s, or still leaves 32 MiB unread, loses its stream, and revalidates its cache on a new one.
+//
+// # Accepted creates
+//
+// A replica accepts a create when it answers before the commit. That needs cluster version 4. A directory's right is that of adding
+// names. A conflict is an operation that could fail or block a create, or that a late create could undo: it adds a name, locks an
+// absent one, or removes a directory or sets its mode, owner or mtime.
+//
+//  1. Rights. A replica proposes a conflict only while its region has the directory's right, shared or exclusive, and the previous
+//     holders have confirmed. It keeps a claim on the names in memory until the operation has a result, even if the client leaves.
+//  2. Transfers. A region confirms the loss of a right only when the proposals that relied on it have applied. A subtree that becomes
+//     shared, or stops being so, is such a loss. A blocked operation delays no transfer, and needs the right again for its next
+//     proposal.
+//  3. Acceptance. The right is exclusive, the replica has applied what the previous holders had when they confirmed, no claim
+//     conflicts, and a dry run succeeds on released state. The operation then carries that applied index, also in every resend.
+//  4. Order. Conflicts, lookups and listings at that replica wait for the creates that it has accepted, and no client gets a lease on
+//     their keys.
+//  5. Tombstones. From each expiry of a region until all have been active for 360 renewals, or up to 65,536 records, apply records the
+//     index at which each name is removed, each inode deleted and each session fenced. It refuses an accepted create whose name was
+//     removed later, and after that period any that was accepted before the expiry.
+//  6. Reclaim. An owner makes the right exclusive again at its first create 10 s after another region last acquired it or added a
+//     name.
+//
+// Every operation that can leave an intent on the keys of a create is a conflict, and an accepted create passes queued operations. So
+// a transfer waits only for the log, and a transaction can wait for a right while it holds intents in other shards.
+//
+// The replica grants the lease of the new file with the acceptance, or else when the create applies. The client chains its writes to
+// the create, so they apply after it, or fail with it. model/acceptance.pml checks these rules.
 package shard

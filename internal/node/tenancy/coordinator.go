@@ -1,5 +1,3 @@
-// Package tenancy brings the shards in line with the tenants of the control log: it creates and deletes their rows, labels their
-// trees and divides their quotas. The control leader runs it. All of its state can be rebuilt from the logs.
 package tenancy
 
 import (

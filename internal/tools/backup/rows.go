@@ -1,8 +1,3 @@
-// Package backup copies snapshots of a volume to a repository, and back.
-//
-// Each backup is the root of a complete rowtree. A run starts from the tree of the previous one, and replaces the rows that
-// differ, so no backup depends on another. Most files are embedded in their directory's entry, which keeps a directory's
-// files together. Directories, large files and files with several names have rows of their own, under their inode number.
 package backup
 
 import (
