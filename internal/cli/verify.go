@@ -242,7 +242,10 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 			Recorder: recorder, AdminConfigPath: layout.AdminConfig, Region: layout.Regions[0], Interval: options.snapshotInterval, Injector: injector,
 		}
 		options.counts = verify.CountProtocolEvents(ctx, slices.Collect(maps.Values(getMetricsURLs(layout))), func() {
-			err = snapshots.RecordSnapshots(ctx, func() error { return recorder.RecordSessions(ctx, layout, record) })
+			// The watchers end with a change that no snapshot may hold.
+			err = recorder.RecordWatches(ctx, layout, func() error {
+				return snapshots.RecordSnapshots(ctx, func() error { return recorder.RecordSessions(ctx, layout, record) })
+			})
 		})
 	}
 	if ctx.Err() == nil && !errors.Is(err, verify.ErrNotStarted) {

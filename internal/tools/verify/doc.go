@@ -55,6 +55,8 @@
 //   - snapshots: save, spool and replace, while a dev cluster takes a snapshot every --snapshot-interval and deletes random ones. Rule: After
 //     the run, each kept snapshot passes kivo fsck --snapshot, and its mount has every change from before its command, none from after
 //     it, none without an earlier one, one name per job, and the whole content of each file that was replaced since.
+//   - watches: save, names and spool, while kivo watch follows one directory of each on a dev cluster, and is restarted with its cursor
+//     in one region after another. Rule: Each acknowledged change has an event of its own, or lies in a reported gap; each event has a change.
 //   - minority: all, and heartbeat: calls at a fixed rate, however many are blocked. Rule: A mount without a quorum saves nothing, and
 //     answers nothing after 3 s.
 //   - full-volume: all. Rule: At the limit of capacity, only operations that write file content get ENOSPC, and none 30 s after files

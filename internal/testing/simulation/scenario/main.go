@@ -126,12 +126,18 @@ func (run *scenario) runPhases(seed uint64) {
 		run.reportViolation("create the tenant's tree: %v", err)
 		return
 	}
+	watches, err := run.startWatches(seed)
+	if err != nil {
+		run.reportViolation("start the watcher: %v", err)
+		return
+	}
 	run.injectFaults()
 	run.trace("all faults have ended")
 	run.admin.process.Go(run.trustUnconfirmableDisks)
 	snapshots.stopTasks()
 	tenants.stopTasks()
-	err = cmp.Or(run.checkProgress(), run.admin.checkCluster(), run.admin.checkVersion(volume.LatestClusterVersion), tenants.checkTenant())
+	watches.stopTasks()
+	err = cmp.Or(run.checkProgress(), run.admin.checkCluster(), run.admin.checkVersion(volume.LatestClusterVersion), tenants.checkTenant(), watches.checkWatcher())
 	if err == nil {
 		err = snapshots.checkSnapshots()
 	}

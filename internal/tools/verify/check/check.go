@@ -66,6 +66,7 @@ var definitions = []definition{
 	{name: "ordering", promises: []int{1, 9}, workload: history.Ordering, runKey: checkOrdering},
 	{name: "publish", promises: []int{6, 10}, workload: history.Publish, runKey: checkRegister},
 	{name: "snapshots", promises: []int{11}, runAll: checkSnapshots},
+	{name: "watches", promises: []int{12}, runAll: checkWatches},
 	{name: "minority", promises: []int{4}, runAll: checkMinority},
 	{name: "full-volume", promises: []int{1}, runAll: checkFullVolume},
 	{name: "availability", promises: []int{1, 5, 8}, runAll: checkAvailability},

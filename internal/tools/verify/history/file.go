@@ -29,6 +29,7 @@ type record struct {
 	Fault     *Fault     `json:"fault,omitempty"`
 	Session   *Session   `json:"session,omitempty"`
 	Snapshot  *Snapshot  `json:"snapshot,omitempty"`
+	Watch     *Watch     `json:"watch,omitempty"`
 }
 
 // Writer appends to one history file. It is safe for concurrent use.
@@ -131,6 +132,8 @@ func (h *History) decode(source io.Reader) error {
 			h.Sessions = append(h.Sessions, line.Session)
 		case line.Snapshot != nil:
 			h.Snapshots = append(h.Snapshots, line.Snapshot)
+		case line.Watch != nil:
+			h.Watches = append(h.Watches, line.Watch)
 		case line.Operation == nil:
 			return fmt.Errorf("line %d holds neither an operation nor a fault", lineNumber)
 		default:

@@ -300,6 +300,7 @@ type History struct {
 	Faults     []*Fault
 	Sessions   []*Session
 	Snapshots  []*Snapshot
+	Watches    []*Watch
 }
 
 // Sort restores the order of Operations and Faults.

@@ -30,16 +30,18 @@ var exclusiveDefinition = definition{
 
 // In the names workload all workers create, remove, look up and list the same name.
 var namesDefinition = definition{
-	directories: []string{"shared", "idle", "sources", remoteDirectory},
+	directories: []string{history.SharedNameDirectory, "idle", "sources", remoteDirectory},
 	newSteps:    func() []func(*client) { return []func(*client){newChangeNameStep(), observeName} },
-	audit:       func(c *client) { c.auditEach([]string{"shared", "idle"}, (*client).auditNames) },
+	audit:       func(c *client) { c.auditEach([]string{history.SharedNameDirectory, "idle"}, (*client).auditNames) },
 }
 
 func (c *client) auditNames(directory string) {
 	c.auditEach(c.findNames(directory), func(c *client, name string) { c.statName(path.Join(directory, name)) })
 }
 
-func getSharedName(slot int64) string { return path.Join("shared", formatSlot(slot)) }
+func getSharedName(slot int64) string {
+	return path.Join(history.SharedNameDirectory, formatSlot(slot))
+}
 
 func (c *client) getIdleName() string { return idlePrefix + formatSlot(c.getSlot(4*idlePeriod)) }
 
