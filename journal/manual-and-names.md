@@ -11,9 +11,9 @@ cells without verbs. One page gave 70, 33 and 34 ms for one save.
 | Delete the details | Rejected. The thresholds and the reasons still hold. |
 | **Give each fact the reader who needs it** | Chosen. Users get tasks and limits in plain sentences. The design pages keep mechanisms and reasons. |
 
-About 18,000 words of rules and thresholds moved, nearly unchanged, into the comments of 26 packages, where a change of the code can update them.
+About 18,000 words of rules and thresholds moved, nearly unchanged, into the comments of 28 packages, where a change of the code can update them.
 The journal got [the exact kernel cases](mount-exact-cases.md), [the tests of each guarantee](guarantees-and-tests.md),
-[the single fixes](changes-by-version.md) and [the older measurements](benchmark-history.md).
+[the single fixes](changes-by-version.md) and [the older measurements](benchmark-archive.md).
 
 ## The cache of names and attributes
 
