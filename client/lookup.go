@@ -100,6 +100,9 @@ func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, nam
 		}
 		inodes.writes.LostCreates().NoteHolder(key, view.Inode)
 		entry := Entry{NameValidUntil: getNameExpiry(view)}
+		if (view.Inode == 0 || view.Type == syscall.S_IFLNK) && inodes.writes.MayGetPlaceholder(key) {
+			entry.NameValidUntil = time.Time{}
+		}
 		if view.Inode == 0 {
 			return entry, syscall.ENOENT
 		}

@@ -125,8 +125,8 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 		return err
 	}
 	return inodes.writes.ReportLossesToDirectory(ctx, func(file volume.InodeID) (bool, error) {
-		first := Inode(file)
-		if lost := inodes.writes.LostCreates().FindByInode(file); lost != nil {
+		first, lost := Inode(file), inodes.writes.LostCreates().FindByInode(file)
+		if lost != nil {
 			if first = Inode(lost.Name.Inode); first == moved.Inode {
 				return true, nil
 			}
@@ -135,7 +135,10 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 		for current, isVisited := first, map[Inode]bool{0: true, inodes.GetRoot(): true}; !isVisited[current]; {
 			attributes, err := inodes.GetPermissions(ctx, current)
 			if isDeleted := errors.Is(err, syscall.ESTALE); isDeleted && current == first {
-				inodes.writes.ForgetLoss(file)
+				// A hidden create outlasts its directory.
+				if lost == nil || lost.IsSuperseded {
+					inodes.writes.ForgetLoss(file)
+				}
 			} else if err != nil && !isDeleted || attributes.Parent == moved.Inode {
 				return err == nil, err
 			}

@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/testing/testcluster"
+	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -156,6 +158,67 @@ func TestPlaceholderFollowsThePathOfARemovedDirectory(t *testing.T) {
 		europe.requirePlaceholder("directory/c")
 		require.NoError(t, europe.Remove(ctx, "directory/c"))
 		require.Equal(t, europe.stat("a").Inode, europe.stat("directory/c/.").Inode)
+	})
+}
+
+func TestEmptyFileInARecreatedDirectoryIsWithheldFromReaders(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		ctx, east := t.Context(), connectClient(t, cluster, "east")
+		endSessionDuringCreates(cluster, europe, directory, func() { require.NoError(t, east.RemoveAll(ctx, "directory")) }, "file")
+		// The removed directory is collected meanwhile.
+		time.Sleep(2 * time.Minute)
+		require.NoError(t, europe.Mkdir(ctx, "unrelated", 0o755))
+		require.NoError(t, europe.Rename(ctx, "unrelated", "moved"))
+		require.NoError(t, east.Mkdir(ctx, "directory", 0o755))
+		east.save("directory/file", nil)
+		require.Equal(t, syscall.EIO, client.GetErrno(europe.Inodes().CheckFirstSave(ctx, europe.stat("directory/file").Inode)))
+	})
+}
+
+func TestAbsentNameIsNotLeasedWhileItMayGetAPlaceholder(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, _ *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		other := europe.makeOwnedDirectory("other")
+		// No name of a busy directory is leased.
+		time.Sleep(time.Minute)
+		europe.save("directory/earlier", nil)
+		isLeased := func(name string) bool {
+			entry, err := europe.Inodes().LookupName(t.Context(), other, name)
+			require.ErrorIs(t, err, syscall.ENOENT)
+			return !entry.NameValidUntil.IsZero()
+		}
+		// A name that is looked up often gets a lease of its own.
+		for _, name := range slices.Repeat([]string{"directory", "file", "unrelated"}, 3) {
+			isLeased(name)
+			time.Sleep(100 * time.Millisecond)
+		}
+		file := europe.createBuffered(directory, "file")
+		require.Equal(t, []bool{false, false, true}, []bool{isLeased("directory"), isLeased("file"), isLeased("unrelated")})
+		require.NoError(t, file.Flush(t.Context()))
+		require.Equal(t, []bool{true, true}, []bool{isLeased("directory"), isLeased("file")})
+	})
+}
+
+func TestPlaceholderOfATenantCanBeUnlinked(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		ctx, admin := t.Context(), connectAdmin(t, cluster)
+		require.NoError(t, admin.Mkdir(ctx, "blog", 0o777))
+		created, err := admin.CreateTenant(ctx, "blog", "blog", client.Quota{})
+		require.NoError(t, err)
+		host := cluster.NewClientWithIdentity("europe", pki.Identity{Role: pki.RoleClient, Name: "blog", Tenant: volume.TenantID(created.ID)})
+		tenant := &testClient{t: t, Client: testclient.ConnectWithOptions(t, testclient.GetOptions(cluster, host))}
+		// A region owns its subtrees only after its failback.
+		time.Sleep(8 * time.Second)
+		require.NoError(t, tenant.Mkdir(ctx, "site", 0o755))
+		directory := tenant.makeOwnedDirectory("site/spool")
+		// Europe has made all changes of the subtree, and takes it over.
+		for range 100 {
+			tenant.save("site/spool/earlier", []byte("earlier"))
+		}
+		endSessionDuringCreates(cluster, tenant, directory, func() { require.NoError(t, admin.RemoveAll(ctx, "blog/site/spool")) }, "file")
+		tenant.requirePlaceholder("site/spool")
+		time.Sleep(2 * time.Minute)
+		tenant.requirePlaceholder("site/spool")
+		require.NoError(t, tenant.RemoveAll(ctx, "site"))
 	})
 }
 

@@ -107,3 +107,5 @@ Deleted: the guess by last component, the refusals that ended after one call, an
 - The simulation's first workload for this lost no create in 150 seeds, because a random fault rarely begins within one trip of a create. A fault that waits for the create lost 12 in 150 seeds, and all passed.
   Without the marks, 8 of those seeds publish an empty or partial file.
 - The workload now also removes directories and unlinks names, and checks what the writer finds. 150 seeds lost 11 creates without a file, 4 of them with a removed directory, and all passed.
+- A review of the finished code found three more gaps, each now with a test. A program inside the removed directory found the name absent there. The move of any directory forgot the loss once that
+  directory was collected, so an empty file in its replacement could be read. And the kernel could cache the absence of a directory between the heal and the refusal of the create.

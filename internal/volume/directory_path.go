@@ -1,6 +1,9 @@
 package volume
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 const (
 	// MaxDirectoryPathSize bounds a DirectoryPath, in bytes. A component takes pathHeaderSize and its name.
@@ -17,15 +20,26 @@ func AppendPathComponent(path []byte, name Key) []byte {
 	return append(append(binary.BigEndian.AppendUint64(path, uint64(name.Inode)), byte(len(name.Name))), name.Name...)
 }
 
-// ListComponents returns the names in path, the deepest first. It ignores an incomplete last one.
-func (path DirectoryPath) ListComponents() (names []Key) {
+// iterateComponents yields the names in path, the deepest first. It ignores an incomplete last one.
+func (path DirectoryPath) iterateComponents(yield func(Key) bool) {
 	for len(path) >= pathHeaderSize {
 		end := pathHeaderSize + int(path[pathHeaderSize-1])
-		if end > len(path) {
-			break
+		if end > len(path) || !yield(NameKey(InodeID(binary.BigEndian.Uint64([]byte(path[:pathHeaderSize]))), string(path[pathHeaderSize:end]))) {
+			return
 		}
-		names = append(names, NameKey(InodeID(binary.BigEndian.Uint64([]byte(path[:pathHeaderSize]))), string(path[pathHeaderSize:end])))
 		path = path[end:]
 	}
-	return names
+}
+
+// ListComponents returns the names in path, the deepest first.
+func (path DirectoryPath) ListComponents() []Key { return slices.Collect(path.iterateComponents) }
+
+// HasComponent reports whether path has name in any directory.
+func (path DirectoryPath) HasComponent(name string) bool {
+	for component := range path.iterateComponents {
+		if component.Name == name {
+			return true
+		}
+	}
+	return false
 }

@@ -172,6 +172,8 @@ type acceptedCreateTable struct {
 	mu sync.Mutex
 	// byKey holds the commits under the keys of their name, listing and inode, oldest first.
 	byKey map[volume.Key][]*commit
+	// uncommitted holds the creates that can still be lost.
+	uncommitted []*creation
 	// failures holds the last failure in each directory, until SyncDirectory has reported it.
 	failures map[volume.InodeID]error
 }
@@ -185,6 +187,9 @@ func (table *acceptedCreateTable) add(created *creation) {
 	defer table.mu.Unlock()
 	for _, key := range created.listKeys() {
 		table.byKey[key] = append(table.byKey[key], created.owner)
+	}
+	if created.mayPrecedeCommit {
+		table.uncommitted = append(table.uncommitted, created)
 	}
 	table.count.Add(1)
 }
@@ -200,6 +205,7 @@ func (table *acceptedCreateTable) remove(created *creation, err error) {
 			delete(table.byKey, key)
 		}
 	}
+	table.uncommitted = slices.DeleteFunc(table.uncommitted, func(other *creation) bool { return other == created })
 	if table.count.Add(-1); err != nil {
 		table.failures[volume.InodeID(created.GetDirectory())] = fmt.Errorf("the create of %q was lost: %w", created.GetName(), err)
 	}
@@ -229,6 +235,24 @@ func (table *Table) HasAcceptedCreate(key volume.Key) bool {
 	creates.mu.Lock()
 	defer creates.mu.Unlock()
 	return len(creates.byKey[key]) > 0
+}
+
+// MayGetPlaceholder reports whether a create that is lost, or can still be lost, may put its placeholder under name. No lease recalls that change.
+func (table *Table) MayGetPlaceholder(name volume.Key) bool {
+	// A create joins lostCreates before it leaves acceptedCreates.
+	return table.acceptedCreates.hasComponent(name.Name, table.directories.moveCount.Load()) || table.lostCreates.MayAffect(name)
+}
+
+// hasComponent reports whether name may be in the path of an uncommitted create. moveCount is the current one of directoryNames.
+func (table *acceptedCreateTable) hasComponent(name string, moveCount uint64) bool {
+	if table.count.Load() == 0 {
+		return false
+	}
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	return slices.ContainsFunc(table.uncommitted, func(created *creation) bool {
+		return created.name.Name == name || created.path.HasComponent(name) || created.moveCount != moveCount
+	})
 }
 
 // WaitForCreates waits for the creates that have returned, and that change a name, a listing or an inode.
