@@ -21,6 +21,8 @@ type target struct {
 	isChanged atomic.Bool
 	// changes has the goroutines that may change its entries, and subtrees those that fill its subdirectories.
 	changes, subtrees sync.WaitGroup
+	// hasFiles is set once it, or an ancestor before its creation, has had a batch of files.
+	hasFiles atomic.Bool
 }
 
 func (parent *target) waitForAll() {
@@ -133,6 +135,7 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 	}
 	defer destination.close()
 	destination.copied = &current
+	destination.hasFiles.Store(current.parent.hasFiles.Load())
 	var present []client.DirectoryEntry
 	if !isNew {
 		if present, err = destination.listEntries(ctx, ""); err != nil {
@@ -153,7 +156,11 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 		}
 	}
 	// The final mode may deny the search that each change below the directory needs.
-	destination.waitForAll()
+	// Nobody sees the attributes of an extracted directory early, so its trip otherwise overlaps those of its subtrees.
+	defer destination.subtrees.Wait()
+	if destination.changes.Wait(); t.command != commandExtract || current.source.Mode&syscall.S_IRWXU != syscall.S_IRWXU {
+		destination.subtrees.Wait()
+	}
 
 	if !isNew {
 		hasAttributes := t.KeepsExisting || !destination.isChanged.Load() && t.hasAttributes(current.existing, current.source)
@@ -224,10 +231,12 @@ func (t *transfer) copyItems(ctx context.Context, destination *target, items []i
 	var batches sync.WaitGroup
 	var batch, compared, newDirectories []item
 	var batchSize uint64
+	var hasBatch bool
 	// These may wait for the first name of a file, so they start only after all first names of items.
 	var dependents []item
 	startBatch := func() {
 		if full := batch; len(full) > 0 {
+			hasBatch = true
 			t.spawn(&batches, func() { t.copyBatch(ctx, full) })
 		}
 		batch, batchSize = nil, 0
@@ -260,8 +269,12 @@ func (t *transfer) copyItems(ctx context.Context, destination *target, items []i
 		t.spawn(&destination.changes, func() { t.compareSmallFiles(ctx, compared) })
 	}
 	t.startDependents(ctx, dependents)
-	// Files go first, because the subdirectories of a directory without files are placed in other shards.
-	batches.Wait()
+	// Files go first, because the subdirectories of a directory without files are placed in other shards. Those of an ancestor have that effect too.
+	defer batches.Wait()
+	if t.command != commandExtract || !destination.hasFiles.Load() {
+		batches.Wait()
+		destination.hasFiles.CompareAndSwap(false, hasBatch)
+	}
 	t.startDependents(ctx, newDirectories)
 }
 

@@ -238,6 +238,10 @@ func (d *localDirectory) rename(_ context.Context, oldName, newName string) erro
 	return d.wrapError("replace", newName, unix.Renameat(int(d.descriptor), oldName, int(d.descriptor), newName))
 }
 
+func (d *localDirectory) exchange(_ context.Context, firstName, secondName string) error {
+	return d.wrapError("replace", secondName, unix.Renameat2(int(d.descriptor), firstName, int(d.descriptor), secondName, unix.RENAME_EXCHANGE))
+}
+
 func (d *localDirectory) unlinkFiles(_ context.Context, files []client.DirectoryEntry) []error {
 	failures := make([]error, len(files))
 	for index, file := range files {

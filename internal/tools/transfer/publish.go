@@ -81,7 +81,7 @@ func (t *transfer) freeName(ctx context.Context, current item) error {
 	case t.command == commandCopy:
 		return fmt.Errorf("cannot replace %s: only one of the two is a directory", existing.getPath())
 	case existing.IsDirectory() && !t.DeletesExtras:
-		if err := checkEmpty(ctx, existing); err != nil {
+		if err := checkEmpty(ctx, existing, "--delete"); err != nil {
 			return err
 		}
 		if t.IsDryRun {
@@ -98,7 +98,8 @@ func (t *transfer) freeName(ctx context.Context, current item) error {
 	return nil
 }
 
-func checkEmpty(ctx context.Context, existing *entry) error {
+// checkEmpty names flag in its error as the way to replace a directory with entries.
+func checkEmpty(ctx context.Context, existing *entry, flag string) error {
 	opened, err := existing.openDirectory(ctx)
 	if err != nil {
 		return err
@@ -106,7 +107,7 @@ func checkEmpty(ctx context.Context, existing *entry) error {
 	defer opened.close()
 	children, err := opened.listEntries(ctx, "")
 	if len(children) > 0 {
-		return fmt.Errorf("%s is a directory with entries, which only --delete replaces", existing.getPath())
+		return fmt.Errorf("%s is a directory with entries, which only %s replaces", existing.getPath(), flag)
 	}
 	return err
 }

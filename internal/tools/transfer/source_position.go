@@ -21,7 +21,7 @@ var (
 // A directory that has left the tree may have been emptied since, so its listing is no state of the source.
 // isSwitched is set if only the operand's canonical path leads to it, because a symbolic link has changed.
 func (t *transfer) checkSourcePosition(ctx context.Context, current *item) (isSwitched bool, err error) {
-	for ; current != nil && t.command != commandRestore; current = current.parent.copied {
+	for ; current != nil && t.command != commandRestore && t.command != commandExtract; current = current.parent.copied {
 		var id fileID
 		if source := current.source; current.isOperand {
 			id, err = t.resolveDirectoryID(ctx, source.getPath())

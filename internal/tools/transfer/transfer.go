@@ -104,6 +104,8 @@ const (
 	commandRemove
 	// commandRestore is commandSync from a snapshot or a backup.
 	commandRestore
+	// commandExtract copies an archive to a new directory.
+	commandExtract
 )
 
 type transfer struct {
@@ -169,7 +171,7 @@ func runCommand(ctx context.Context, command command, options Options, progress 
 	case ctx.Err() != nil:
 		return fmt.Errorf("stopped early, and running the command again completes it: %w", context.Cause(ctx))
 	case err == nil && count > 0:
-		return fmt.Errorf("%d paths were not %s", count, [...]string{"copied", "synchronized", "imported", "removed", "restored"}[command])
+		return fmt.Errorf("%d paths were not %s", count, [...]string{"copied", "synchronized", "imported", "removed", "restored", "extracted"}[command])
 	}
 	return err
 }

@@ -91,6 +91,7 @@ type directory interface {
 	// link accepts a file of the same file system whose parent is closed.
 	link(ctx context.Context, file *entry, name string) error
 	rename(ctx context.Context, oldName, newName string) error
+	exchange(ctx context.Context, firstName, secondName string) error
 	// unlinkFiles takes at most pageSize entries, and returns an error or nil for each.
 	unlinkFiles(ctx context.Context, files []client.DirectoryEntry) []error
 	// removeTemporaryFile unlinks a file of this run, wherever the directory is by now.

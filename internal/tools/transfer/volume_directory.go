@@ -238,6 +238,10 @@ func (d *volumeDirectory) rename(ctx context.Context, oldName, newName string) e
 	return d.wrapError("replace", newName, d.inodes.Rename(d.withPath(ctx), d.inode, oldName, d.inode, newName, d.renameFlags))
 }
 
+func (d *volumeDirectory) exchange(ctx context.Context, firstName, secondName string) error {
+	return d.wrapError("replace", secondName, d.inodes.Rename(d.withPath(ctx), d.inode, firstName, d.inode, secondName, client.RenameExchange))
+}
+
 func (d *volumeDirectory) unlinkFiles(ctx context.Context, files []client.DirectoryEntry) []error {
 	if err := d.getShardLoad().Acquire(ctx, int64(len(files))); err != nil {
 		return slices.Repeat([]error{err}, len(files))

@@ -1,0 +1,118 @@
+package transfer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/tools/archivetree"
+)
+
+// Archive is the source of Extract.
+type Archive struct {
+	archivetree.Options
+	// Name starts the paths of entries in errors.
+	Name  string
+	Input io.Reader
+	// Umask has the permission bits that no entry gets.
+	Umask uint32
+	// IsReplacing lets the tree replace a directory that has entries.
+	IsReplacing bool
+}
+
+// Extract makes the directory destination hold the entries of archive, and nothing else. It fills a directory beside destination,
+// and publishes that by one rename, or not at all if any path fails. The process's user owns the copies.
+func Extract(ctx context.Context, archive Archive, destination string, options Options, progress *Progress) error {
+	parentPath, name := splitPath(destination)
+	if name == selfName {
+		return fmt.Errorf("%q: the destination is replaced by a rename, so its path must end in its name", destination)
+	}
+	stagingName := getTemporaryStem(name) + rand.Text()
+	if onChange := options.OnChange; onChange != nil {
+		options.OnChange = func(action Action, path string) { onChange(action, strings.Replace(path, stagingName, name, 1)) }
+	}
+	return runCommand(ctx, commandExtract, options, progress, func(ctx context.Context, t *transfer) error {
+		parent, err := t.openPath(ctx, parentPath, true)
+		if err != nil {
+			return err
+		}
+		owner, err := checkExtractionTarget(ctx, archive, parent, name)
+		if err != nil {
+			return err
+		}
+		tree, err := archivetree.Read(ctx, archive.Input, archive.Options)
+		if err != nil {
+			return fmt.Errorf("%s: %w", archive.Name, err)
+		}
+		defer tree.Close()
+		root, staging := &archiveDirectory{path: displayPath(archive.Name + ":"), inode: tree.Root, owner: owner}, &target{directory: parent}
+		t.progress.Scanned.Add(1)
+		t.copyItems(ctx, staging, []item{{source: root.newEntry(selfName), parent: staging, name: stagingName, isOperand: true}})
+		staging.waitForAll()
+		if count := t.progress.Failed.Load(); count > 0 || ctx.Err() != nil {
+			t.removeStaging(ctx, staging, stagingName)
+			return fmt.Errorf("%d paths failed, so %q is unchanged", count, destination)
+		}
+		if err := publishTree(ctx, parent, stagingName, name, archive.IsReplacing); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EINTR) {
+			return fmt.Errorf("%w; the rename may have taken effect, and %q may be left", err, parent.getPath(stagingName))
+		} else if t.removeStaging(ctx, staging, stagingName); err != nil {
+			return err
+		}
+		if t.progress.Failed.Load() > 0 {
+			return fmt.Errorf("%q is complete, but a part of its old tree is left in %q", destination, parent.getPath(stagingName))
+		}
+		return nil
+	})
+}
+
+// checkExtractionTarget refuses a destination that the final rename would not replace, before the archive is read.
+func checkExtractionTarget(ctx context.Context, archive Archive, parent directory, name string) (archiveOwner, error) {
+	owner := archiveOwner{uid: uint32(os.Geteuid()), gid: uint32(os.Getegid()), umask: archive.Umask}
+	if !isInVolume(parent) {
+		return owner, fmt.Errorf("%q is %w", parent.getPath(selfName), errNoVolume)
+	}
+	self, err := describeEntry(ctx, parent, selfName)
+	if err != nil {
+		return owner, err
+	}
+	if self != nil && self.Mode&syscall.S_ISGID != 0 {
+		owner.gid, owner.directoryBits = self.GID, syscall.S_ISGID
+	}
+	switch existing, err := describeEntry(ctx, parent, name); {
+	case err != nil || existing == nil:
+		return owner, err
+	case !existing.IsDirectory():
+		return owner, fmt.Errorf("%q: %w", existing.getPath(), syscall.ENOTDIR)
+	case !archive.IsReplacing:
+		return owner, checkEmpty(ctx, existing, "--replace")
+	}
+	return owner, nil
+}
+
+// publishTree gives the directory stagingName the name. If isReplacing, a former tree of that name gets stagingName.
+func publishTree(ctx context.Context, parent directory, stagingName, name string, isReplacing bool) error {
+	err := parent.rename(ctx, stagingName, name)
+	if isReplacing && (errors.Is(err, syscall.ENOTEMPTY) || errors.Is(err, syscall.EEXIST)) {
+		return parent.exchange(ctx, stagingName, name)
+	}
+	return err
+}
+
+// removeStaging removes the tree at stagingName, if there is one. After an interrupt, it continues for cleanupTimeout.
+func (t *transfer) removeStaging(ctx context.Context, parent *target, stagingName string) {
+	if ctx.Err() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+	}
+	found, err := describeEntry(ctx, parent.directory, stagingName)
+	if t.reportFailure(ctx, parent.getPath(stagingName), err); found != nil {
+		t.removeEntries(ctx, parent, []client.DirectoryEntry{found.getDirectoryEntry()})
+	}
+}
