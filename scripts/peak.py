@@ -122,11 +122,12 @@ def add_scenario(arguments: argparse.Namespace, scenario: Scenario) -> None:
     arguments.bench_arguments = [*scenario.bench_arguments, *surge_arguments, *arguments.bench_arguments]
 
 
-def read_node_metrics(address: str) -> dict[str, float]:
+def read_node_metrics(address: str, has_buckets: bool = False) -> dict[str, float]:
     """Returns no metrics for a node that is down."""
     try:
         with urllib.request.urlopen(f"http://{address}/metrics", timeout=5) as response:
-            rows = [line.rpartition(" ") for line in response.read().decode().splitlines() if line[0] != "#" and "_bucket" not in line]
+            rows = [line.rpartition(" ") for line in response.read().decode().splitlines()
+                    if line[0] != "#" and (has_buckets or "_bucket" not in line)]
     except OSError:
         return {}
     return {name: float(value) for name, _, value in rows}
