@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, Iterable
 
 import peak
+from save_phases import print_save_phases
 from scale_host import CPU_STATES, SAMPLE_SECONDS
 
 Host = dict[str, Any]
@@ -100,7 +101,7 @@ def describe_use(hosts: list[Host], seconds: range, interface: str) -> dict[str,
 
 
 def describe_client(host: Host, operation: str) -> dict[str, str]:
-    row = next((row for row in host["operations"] if row["operation"] == operation), collections.defaultdict(float))
+    row: dict[str, float] = next((row for row in host["operations"] if row["operation"] == operation), collections.defaultdict(float))
     pings = list_probe_times([host], "ping", range(host["duration"]))
     return {"p50": f"{row['p50_ms']:.0f}", "p99": f"{row['p99_ms']:.0f}", "ping_p99": f"{find_percentile(pings, 0.99):.0f}",
             "audit_s": f"{host['phase_ends']['audit'] - host['phase_ends']['load']:.0f}"}
@@ -193,6 +194,8 @@ def main() -> None:
     print_intervals(nodes, clients, result, arguments.interval)
     if arguments.event:
         peak.print_phases(result, arguments.event)
+    print()
+    print_save_phases([result])
     print_phase_ends(clients)
     for title, group in (("nodes", nodes), ("clients", clients)):
         rows = [{"machine": host["name"], "region": host["region"], "speed": str(host["speed"]), **describe_use([host], seconds, arguments.interface),
