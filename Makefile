@@ -73,7 +73,7 @@ lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
 	$(PYFLAKES) regression scripts
-	$(MYPY) --strict --cache-dir /dev/null scripts/peak.py
+	$(MYPY) --strict --cache-dir /dev/null scripts/peak.py scripts/scale_*.py
 
 # Requires protoc.
 generate:

@@ -17,7 +17,7 @@ No answer was wrong and no call failed, but **east collapsed after 40 s and neve
 | The run, until the last call and unmount | 642.5 s | 600.1 s | the load is offered for 600 s, and the last request needs one commit |
 | Save, p50 | 113 / 61 / 102 | 40 / 40 / 81 | the probe: 10 KiB to a node, on to the nearest region, `fdatasync` on both, and back |
 | Save, p99 | 251,920 / 328 / 239 | 67 / 62 / 103 | the probe's p99 during the run |
-| Nodes' CPU time per offered request | 475 µs | 30 µs | a minimal replicated log ([request cost](request-cost.md)) |
+| Nodes' CPU time per offered request | 475 µs | 30 µs | a minimal replicated log on three replicas, measured earlier on one machine |
 
 | 2. Phase; seconds until | Half of the client hosts | 90% | The last |
 |---|---|---|---|

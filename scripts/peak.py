@@ -12,6 +12,7 @@ A scenario adds a fault, and prints the worst second of each phase. With --outpu
 import argparse
 import collections
 import csv
+import http.client
 import json
 import os
 import shutil
@@ -128,7 +129,7 @@ def read_node_metrics(address: str, has_buckets: bool = False) -> dict[str, floa
         with urllib.request.urlopen(f"http://{address}/metrics", timeout=5) as response:
             rows = [line.rpartition(" ") for line in response.read().decode().splitlines()
                     if line[0] != "#" and (has_buckets or "_bucket" not in line)]
-    except OSError:
+    except (OSError, http.client.HTTPException):
         return {}
     return {name: float(value) for name, _, value in rows}
 

@@ -65,8 +65,12 @@ def read_text(path: str) -> str:
         return ""
 
 
-def list_pids() -> list[int]:
-    return [int(name) for name in os.listdir("/proc") if name.isdigit()]
+def list_pids(directory: str = "/proc") -> list[int]:
+    """Returns none for the task directory of a process that has exited."""
+    try:
+        return [int(name) for name in os.listdir(directory) if name.isdigit()]
+    except OSError:
+        return []
 
 
 def read_machine_counters() -> dict[str, float]:
@@ -104,10 +108,10 @@ class MachineSampler(peak.Sampler):
                 role = "kernel" if fields[1] == "2" else read_text(f"/proc/{pid}/comm").strip()
             for name, index in (("user", 11), ("system", 12)):
                 self.record_value((pid, fields[19]), f"{name}:{role}", int(fields[index]) / peak.CLOCK_TICKS_PER_SECOND)
-            for thread_directory in Path(f"/proc/{pid}/task").glob("*"):
-                if counts := read_text(f"{thread_directory}/schedstat").split():
-                    self.record_value(thread_directory.name, f"runnable:{role}", int(counts[1]) / 1e9)
-                    self.record_value(thread_directory.name, f"switches:{role}", int(counts[2]))
+            for thread_id in list_pids(f"/proc/{pid}/task"):
+                if counts := read_text(f"/proc/{pid}/task/{thread_id}/schedstat").split():
+                    self.record_value(thread_id, f"runnable:{role}", int(counts[1]) / 1e9)
+                    self.record_value(thread_id, f"switches:{role}", int(counts[2]))
 
     def sample_metrics(self, addresses: list[str]) -> None:
         for address in addresses:
