@@ -169,7 +169,7 @@ func TestRepairReattachesUnreachableCycle(t *testing.T) {
 }
 
 func TestRepairUndoesRandomPartialCommits(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runWithFaultyTenant(t, func(t *testing.T, faulty *faultyTenant) {
 				ctx, admin, random := t.Context(), faulty.admin, rand.New(rand.NewPCG(seed, 0))

@@ -53,7 +53,7 @@ and no command removed the entries. The cause is that a client decides its own t
 | **Refuse what one node can disprove, and repair the rest** | Chosen. A remote inode must exist with the entry's label and type, must not be the tenant's root, and cannot be a directory that gains a second name. |
 
 Each shard stays consistent by itself, so all remaining damage is a mismatch that `kivo fsck` already finds. The repair is an administrator's half of a transaction, and needed no new rule of apply.
-Random partial commits (60 seeds of 80 transactions, of which CI runs 4) found one state that no operation corrects: an unlinked file with a stale parent. It is collected anyway, so fsck ignores it.
+Random partial commits (60 seeds of 80 transactions, of which CI runs 2) found one state that no operation corrects: an unlinked file with a stale parent. It is collected anyway, so fsck ignores it.
 A chunk of a placement group that does not exist made all of `kivo fsck` fail; it now counts as a chunk without copies.
 
 ## Quotas
