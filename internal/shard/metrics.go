@@ -45,7 +45,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		orderedReads:      newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
 		prefetchedLeases:  newCounter("kivo_shard_prefetched_leases_total", "Leases requested ahead of the reads of a new tree."),
 		preloads:          newCounter("kivo_shard_preloads_total", "Batches of records that were read from a slow store without delaying other requests."),
-		earlyRecalls:      newCounter("kivo_shard_early_recalls_total", "Changes of a shared queue that waited for recalls before their proposal."),
+		earlyRecalls:      newCounter("kivo_shard_early_recalls_total", "Creates, and changes of a shared queue, that waited for recalls before their proposal."),
 		recallTimeouts:    newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
 		handoffs:          newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
 		fileDelegations:   newCounter("kivo_shard_file_delegations_total", "Single files whose locks were delegated to this region."),

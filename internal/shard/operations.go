@@ -31,7 +31,7 @@ func (replica *Replica) startOperation(current *call, now time.Time) {
 		replica.startUploadConfirmation(current)
 		return
 	}
-	if !replica.recallBeforeQueueChange(current, now) {
+	if !replica.recallBeforeQueueChange(current, now) && !replica.recallBeforeAcceptance(current, now) {
 		replica.admitOperation(current, now)
 	}
 }

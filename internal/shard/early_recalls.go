@@ -12,7 +12,7 @@ import (
 // The entry then waits for that recall as usual.
 const ownRecallTimeout = TickInterval
 
-// recallingOperation waits for the recalls that recallBeforeQueueChange has started.
+// recallingOperation waits for the recalls that recallBeforeQueueChange or recallBeforeAcceptance has started.
 type recallingOperation struct {
 	*call
 	recalls []*lease.Recall
@@ -39,6 +39,29 @@ func (replica *Replica) recallBeforeQueueChange(current *call, now time.Time) (i
 		replica.parked.recalling = append(replica.parked.recalling, recallingOperation{current, recalls, now.Add(ownRecallTimeout)})
 	}
 	return len(recalls) > 0
+}
+
+// recallBeforeAcceptance parks a create until other clients have dropped the listing of its directory, and reports whether it did.
+//
+// Its open would wait for these recalls in any case. Before the proposal they let it be accepted, which saves a commit.
+func (replica *Replica) recallBeforeAcceptance(current *call, now time.Time) (isParked bool) {
+	operation := current.GetOperation()
+	create := operation.GetNamespace().GetWrite().GetCreate()
+	if create == nil || !current.AllowsUncommittedAcceptance || !replica.state.Version.HasAcceptedCreates() || operation.Predecessor != 0 {
+		return false
+	}
+	listing := volume.ListingKey(volume.InodeID(create.Directory))
+	if !replica.subleases.IsCachedByOthers(listing, volume.SessionID(operation.Session)) {
+		return false
+	}
+	if right := replica.getNameRight(listing.Inode, now); !right.isFound || !right.Covers(replica.Region, lease.ModeExclusive) {
+		return false
+	}
+	recalls := replica.subleases.RecallEarly([]volume.Key{listing}, newCause(0, operation), now)
+	replica.Metrics.earlyRecalls.Inc()
+	replica.parked.recalling = append(replica.parked.recalling, recallingOperation{current, recalls, now})
+	replica.schedule.add(triggerConfirmation)
+	return true
 }
 
 func (waiting recallingOperation) isWaiting(now time.Time) bool {
