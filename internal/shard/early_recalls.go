@@ -47,7 +47,7 @@ func (replica *Replica) recallBeforeQueueChange(current *call, now time.Time) (i
 func (replica *Replica) recallBeforeAcceptance(current *call, now time.Time) (isParked bool) {
 	operation := current.GetOperation()
 	create := operation.GetNamespace().GetWrite().GetCreate()
-	if create == nil || !current.AllowsUncommittedAcceptance || !replica.state.Version.HasAcceptedCreates() || operation.Predecessor != 0 {
+	if create == nil || create.IsExclusive || !current.AllowsUncommittedAcceptance || !replica.state.Version.HasAcceptedCreates() || operation.Predecessor != 0 {
 		return false
 	}
 	listing := volume.ListingKey(volume.InodeID(create.Directory))
