@@ -16,7 +16,7 @@ func TestSaveTakesOneRoundTripWhileAnotherClientCachesTheListing(t *testing.T) {
 		reader := connectClient(t, cluster, "europe")
 		cacheListing := func(expected ...string) {
 			// A directory that has changed recently gets no lease.
-			time.Sleep(2 * time.Minute)
+			time.Sleep(5 * time.Second)
 			require.Equal(t, expected, reader.listNames("directory"))
 			start := time.Now()
 			require.Equal(t, expected, reader.listNames("directory"))
