@@ -13,9 +13,14 @@ import (
 	"github.com/kivane/kivo/internal/cluster/config"
 	"github.com/kivane/kivo/internal/node/server"
 	"github.com/kivane/kivo/internal/process/diagnostics"
+	"github.com/kivane/kivo/internal/process/heap"
 	"github.com/kivane/kivo/internal/process/version"
 	"github.com/kivane/kivo/internal/transport"
 )
+
+// fixedCacheSize is about the bytes of Pebble's memtables and caches besides cache_size. With full caches on its
+// heap, a static build keeps as much garbage as both together, so that is within the documented memory of any node.
+const fixedCacheSize = 320 << 20
 
 func init() { register(groupRun, newServerCommand) }
 
@@ -64,6 +69,12 @@ func runServer(ctx context.Context, settings *config.Node) error {
 		return err
 	}
 	logger, registry := slog.With("node", settings.Name), diagnostics.NewRegistry()
+	go heap.PaceCollections(ctx, uint64(settings.CacheSize)+fixedCacheSize)
+	go func() {
+		if err := heap.CollapsePages(ctx); err != nil {
+			logger.Warn("cannot use huge pages", "error", err)
+		}
+	}()
 	node, err := server.Start(server.Options{
 		Config: settings, Endpoint: endpoint, Listener: listener, FS: vfs.Default, Logger: logger, Metrics: registry, Restart: restartProcess,
 	})
