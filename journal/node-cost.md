@@ -47,3 +47,22 @@ A read cost about 60 µs there, half of it in the memtable's skiplist.
 
 The results and low watermarks of sessions were 118,000 of 370,000 writes to the cache. [An earlier patch](entry-cost.md) deferred them to the flush, but would have put all into the cache in one hold of the mutex.
 They now go straight into the flush's batch. The state loads all sessions at its start, so nothing reads those rows later.
+
+## Garbage collection and huge pages
+
+`scripts/peak.py --api --warmup 15 --duration 20` offers 22,000 requests/s, on 32 cores of an EPYC virtual machine that ran nothing else. The build has cgo, so Pebble's memory is off the heap.
+The variants alternated, and each row adds to the previous one. The host took up to 0.11 cores, and 0.87 in the run marked †.
+
+| Nodes | µs per request | Seconds in apply | Collections | Save p99 in east, ms |
+|---|---|---|---|---|
+| Before (`fbb59238`) | 412†, 391, 402 | 42†, 36, 38 | 79, 81, 83 | 73†, 55, 56 |
+| The changes above (`6cd0f4ab`) | 402, 401, 391 | 37, 36, 34 | 41, 42, 45 | 108, 51, 54 |
+| Paced collection | 394, 405, 385 | 36, 38, 34 | 16, 17, 17 | 53, 52, 49 |
+| Huge pages | 368, 372, 369 | 30, 31, 30 | 17, 18, 17 | 48, 47, 45 |
+
+- **The changes above gain nothing measurable in so short a run** on eight shards. They remove costs that grow with time or with a shard's load. The cause of the one p99 of 108 is unknown.
+- **Pacing** lets a busy node keep 10 s of garbage, up to what a static build with full caches keeps anyway. It saves no CPU time, but a fifth as many collections stop the world, each for 2 to 3 ms here.
+- **Huge pages** save 7%, and 15% of apply. [`MADV_HUGEPAGE`](shard-path.md) had been rejected because a page fault can then wait for compaction. A goroutine now collapses the ranges that are wholly resident, so the heap still shrinks.
+
+The first version found those ranges with `mincore`, and cost 4.4% of a node: `MADV_COLLAPSE` drains the LRU lists of all processors, even for a range that is a huge page already. `PAGEMAP_SCAN` tells those apart.
+A collapse into memory that the hypervisor had not backed yet took 12 ms at the median, under the lock of the address space. Touching and freeing a huge page just before cut that to 4 ms, on a busy host.
