@@ -10,7 +10,6 @@ import (
 
 	"github.com/kivane/kivo/internal/client/metareader"
 	"github.com/kivane/kivo/internal/client/txn"
-	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
@@ -113,10 +112,14 @@ func (inodes *InodeClient) Unlink(ctx context.Context, directory Inode, name str
 	}
 	inodes.commitBeforeRemoving(ctx, removed)
 	return runMutation(ctx, func(ctx context.Context) error {
-		if hidden, err := inodes.findPlaceholders(ctx, getKey(removed)); err != nil || len(hidden) > 0 {
-			return cmp.Or(err, inodes.writes.RemovePlaceholders(ctx, hidden))
+		hidden, err := inodes.findPlaceholders(ctx, getKey(removed))
+		if err = cmp.Or(err, inodes.writes.RemovePlaceholders(ctx, hidden)); err != nil {
+			return err
 		}
-		_, err := inodes.transactions.Unlink(ctx, removed)
+		// A placeholder can hide a symbolic link.
+		if _, err = inodes.transactions.Unlink(ctx, removed); len(hidden) > 0 && errors.Is(err, syscall.ENOENT) {
+			return nil
+		}
 		if err == nil {
 			inodes.endLostName(removed)
 		}
@@ -131,9 +134,7 @@ func (inodes *InodeClient) RemoveDirectory(ctx context.Context, directory Inode,
 		return err
 	}
 	return runMutation(ctx, func(ctx context.Context) error {
-		if err := inodes.checkNoPlaceholderBelow(ctx, getKey(removed)); errors.Is(err, writeback.ErrLostCreate) {
-			return syscall.ENOTEMPTY
-		} else if err != nil {
+		if err := inodes.checkNoPlaceholderInside(ctx, getKey(removed)); err != nil {
 			return err
 		}
 		_, err := inodes.transactions.Rmdir(ctx, removed)
@@ -170,6 +171,11 @@ func (inodes *InodeClient) Rename(ctx context.Context, oldDirectory Inode, oldNa
 			return err
 		} else if len(replaced) > 0 && flags == RenameNoReplace {
 			return replaced[0].Err()
+		}
+		if flags == 0 {
+			if err := inodes.checkNoPlaceholderInside(ctx, getKey(target)); err != nil {
+				return err
+			}
 		}
 		if _, err := inodes.transactions.Rename(ctx, source, target, uint32(flags)); err != nil {
 			return err

@@ -125,8 +125,12 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 		return err
 	}
 	return inodes.writes.ReportLossesToDirectory(ctx, func(file volume.InodeID) (bool, error) {
-		first, lost := Inode(file), inodes.writes.LostCreates().FindByInode(file)
-		if lost != nil {
+		first := Inode(file)
+		if lost := inodes.writes.LostCreates().FindByInode(file); lost != nil {
+			// checkLostName has covered a hidden create, whose loss outlasts its directory.
+			if !lost.IsSuperseded {
+				return false, nil
+			}
 			if first = Inode(lost.Name.Inode); first == moved.Inode {
 				return true, nil
 			}
@@ -135,10 +139,7 @@ func (inodes *InodeClient) reportLossesBelow(ctx context.Context, name txn.Name)
 		for current, isVisited := first, map[Inode]bool{0: true, inodes.GetRoot(): true}; !isVisited[current]; {
 			attributes, err := inodes.GetPermissions(ctx, current)
 			if isDeleted := errors.Is(err, syscall.ESTALE); isDeleted && current == first {
-				// A hidden create outlasts its directory.
-				if lost == nil || lost.IsSuperseded {
-					inodes.writes.ForgetLoss(file)
-				}
+				inodes.writes.ForgetLoss(file)
 			} else if err != nil && !isDeleted || attributes.Parent == moved.Inode {
 				return err == nil, err
 			}

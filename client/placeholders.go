@@ -14,7 +14,7 @@ import (
 
 // A lost create is hidden while no other file is known to have had its name, and it cannot be restored. Neither "absent" nor "present"
 // is then known to be right. So this client shows a placeholder at the first component of its path that is missing. That is listed
-// without a type, and can be unlinked or replaced. Every other use of it fails with EIO, as does the move of a directory above it.
+// as a regular file, so that no program skips it for its type, and can be unlinked or replaced. Every other use of it fails with EIO, as does the move of a directory above it.
 //
 // Linux unlinks only a name whose lookup succeeds. So LookupName returns a symbolic link whose attributes and target cannot be read.
 
@@ -22,76 +22,118 @@ import (
 // A create returns before its commit only if the client has looked up each directory between it and a root.
 func (inodes *InodeClient) AddRoot(directory Inode) { inodes.writes.AddRoot(volume.InodeID(directory)) }
 
-// nameResolver returns the state of a name.
-type nameResolver func(volume.Key) (metacache.NameView, error)
+// HasLostCreates reports whether a call may end a create of [InheritedState.CreatedName] without a handle. It never waits.
+func (inodes *InodeClient) HasLostCreates() bool { return !inodes.writes.LostCreates().IsEmpty() }
 
-// newNameResolver takes the names for which getKnown succeeds from it, so that placeholders agree with an answer that the caller already has.
-func (inodes *InodeClient) newNameResolver(ctx context.Context, getKnown func(volume.Key) (metacache.NameView, bool)) nameResolver {
-	return func(key volume.Key) (metacache.NameView, error) {
-		if view, isKnown := getKnown(key); isKnown {
-			return view, nil
-		}
-		return inodes.lookupKey(ctx, key, inodes.cache.NextTick())
-	}
+// placeholderLocator follows the paths of lost creates for one call. It reads each name and directory once, since many creates can share them.
+type placeholderLocator struct {
+	inodes *InodeClient
+	// getKnownName has the names that the caller has read. The placeholders must agree with those states.
+	getKnownName func(volume.Key) (_ metacache.NameView, isKnown bool)
+	names        map[volume.Key]metacache.NameView
+	isRemoved    map[volume.InodeID]bool
 }
 
-func (inodes *InodeClient) isRemoved(ctx context.Context, directory volume.InodeID) (bool, error) {
-	attributes, err := inodes.getAttributes(ctx, inodes.newCurrentQuery(directory))
-	if errors.Is(err, syscall.ESTALE) {
-		return true, nil
+func (inodes *InodeClient) newPlaceholderLocator(getKnownName func(volume.Key) (metacache.NameView, bool)) *placeholderLocator {
+	return &placeholderLocator{inodes, getKnownName, map[volume.Key]metacache.NameView{}, map[volume.InodeID]bool{}}
+}
+
+func (locator *placeholderLocator) resolveName(ctx context.Context, key volume.Key) (view metacache.NameView, err error) {
+	view, isKnown := locator.getKnownName(key)
+	if !isKnown {
+		view, isKnown = locator.names[key]
 	}
-	return attributes.LinkCount == 0, err
+	if !isKnown {
+		view, err = locator.inodes.lookupKey(ctx, key, locator.inodes.cache.NextTick())
+		locator.names[key] = view
+	}
+	return view, err
+}
+
+func (locator *placeholderLocator) readRemoval(ctx context.Context, directory volume.InodeID) (bool, error) {
+	inodes, creates := locator.inodes, locator.inodes.writes.LostCreates()
+	isRemoved, isKnown := locator.isRemoved[directory]
+	if isKnown || creates.IsRemoved(directory) {
+		return isRemoved || !isKnown, nil
+	}
+	attributes, err := inodes.getAttributes(ctx, inodes.newCurrentQuery(directory))
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		return false, err
+	}
+	if locator.isRemoved[directory] = attributes.LinkCount == 0; locator.isRemoved[directory] {
+		creates.NoteRemoval(directory)
+	}
+	return locator.isRemoved[directory], nil
 }
 
 // checkNotRemoved fails with the error of lost if directory has been removed. A program may still be in it, and miss the file there.
-func (inodes *InodeClient) checkNotRemoved(ctx context.Context, directory volume.InodeID, lost *writeback.LostCreate) error {
-	isRemoved, err := inodes.isRemoved(ctx, directory)
-	if err == nil && isRemoved {
+func (locator *placeholderLocator) checkNotRemoved(ctx context.Context, directory volume.InodeID, lost *writeback.LostCreate) error {
+	isRemoved, err := locator.readRemoval(ctx, directory)
+	if isRemoved {
 		return lost.Err()
 	}
 	return err
 }
 
-// locatePlaceholder returns the name of the placeholder of lost, or the zero key if it has none.
+// locatePlaceholder returns the name of the placeholder of lost. It returns the zero key if there is none, or if isSelected rejects its name.
 // It follows the path from the deepest directory that still exists.
-func (inodes *InodeClient) locatePlaceholder(ctx context.Context, lost *writeback.LostCreate, resolve nameResolver) (volume.Key, error) {
-	creates := inodes.writes.LostCreates()
-	if marks := inodes.writes.Marks(); marks.IsPending(lost.Inode) {
-		if err := marks.Commit(ctx, lost.Inode); err != nil {
-			return volume.Key{}, err
-		}
+func (locator *placeholderLocator) locatePlaceholder(ctx context.Context, lost *writeback.LostCreate, isSelected func(volume.Key) (bool, error)) (volume.Key, error) {
+	writes := locator.inodes.writes
+	if err := writes.Marks().Commit(ctx, lost.Inode); err != nil {
+		return volume.Key{}, err
 	}
-	if current := creates.FindByInode(lost.Inode); current == nil || lost.IsMarkPending && current.IsSuperseded {
+	if current := writes.LostCreates().FindByInode(lost.Inode); current == nil || lost.IsMarkPending && current.IsSuperseded {
 		return volume.Key{}, nil
 	}
-	components, index := append([]volume.Key{lost.Name}, lost.Path.ListComponents()...), 0
+	key, isLast, err := locator.followPath(ctx, lost)
+	if err != nil || key.Inode == 0 {
+		return volume.Key{}, err
+	}
+	if isSelected, err := isSelected(key); err != nil || !isSelected {
+		return volume.Key{}, err
+	}
+	switch view, err := locator.resolveName(ctx, key); {
+	case err != nil:
+		return volume.Key{}, err
+	case view.Inode == 0 || !isLast && view.Type == syscall.S_IFLNK:
+		// A path through that link could lead to any directory.
+		return key, nil
+	case isLast:
+		writes.LostCreates().NoteHolder(key, view.Inode)
+	default:
+		// Another file has replaced the whole tree.
+		writes.EndLostCreate(lost)
+	}
+	return volume.Key{}, nil
+}
+
+// followPath returns the first name in the path of lost that has no directory, or the zero key if its root is removed. isLast is set for the file's own name.
+// It moves the rest of the path into the directories that have replaced its own.
+func (locator *placeholderLocator) followPath(ctx context.Context, lost *writeback.LostCreate) (key volume.Key, isLast bool, _ error) {
+	writes, components, index := locator.inodes.writes, append([]volume.Key{lost.Name}, lost.Path.ListComponents()...), 0
 	for ; ; index++ {
 		if index == len(components) {
-			return volume.Key{}, nil
+			return volume.Key{}, false, nil
 		}
-		if isRemoved, err := inodes.isRemoved(ctx, components[index].Inode); err != nil {
-			return volume.Key{}, err
+		if isRemoved, err := locator.readRemoval(ctx, components[index].Inode); err != nil {
+			return volume.Key{}, false, err
 		} else if !isRemoved {
 			break
 		}
 	}
-	key := components[index]
-	for ; index > 0; index-- {
-		view, err := resolve(key)
+	for key = components[index]; index > 0; index-- {
+		writes.NoteDirectory(components[index-1].Inode, key)
+		view, err := locator.resolveName(ctx, key)
 		if err != nil || view.Type != syscall.S_IFDIR {
-			return key, err
+			return key, false, err
 		}
+		writes.NoteDirectory(view.Inode, key)
 		key = volume.NameKey(view.Inode, components[index-1].Name)
 	}
 	if key != lost.Name {
-		creates.MoveToDirectory(lost, key.Inode)
+		writes.MoveToDirectory(lost, key.Inode)
 	}
-	view, err := resolve(key)
-	if err != nil || view.Inode == 0 {
-		return key, err
-	}
-	creates.NoteHolder(key, view.Inode)
-	return volume.Key{}, nil
+	return key, true, nil
 }
 
 // lookupWithPlaceholders is lookupKey. It also returns the lost creates whose placeholder has that name.
@@ -101,19 +143,25 @@ func (inodes *InodeClient) lookupWithPlaceholders(ctx context.Context, key volum
 	if err != nil || len(candidates) == 0 || view.Type == syscall.S_IFDIR {
 		return view, nil, err
 	}
-	if err := inodes.checkNotRemoved(ctx, key.Inode, candidates[0]); err != nil {
-		return view, nil, err
+	hidden, err := inodes.selectPlaceholders(ctx, key, view, candidates)
+	return view, hidden, err
+}
+
+// selectPlaceholders returns the candidates whose placeholder has the name key, which has the state view.
+func (inodes *InodeClient) selectPlaceholders(ctx context.Context, key volume.Key, view metacache.NameView, candidates []*writeback.LostCreate,
+) (hidden []*writeback.LostCreate, _ error) {
+	locator := inodes.newPlaceholderLocator(func(other volume.Key) (metacache.NameView, bool) { return view, other == key })
+	if err := locator.checkNotRemoved(ctx, key.Inode, candidates[0]); err != nil {
+		return nil, err
 	}
-	resolve := inodes.newNameResolver(ctx, func(other volume.Key) (metacache.NameView, bool) { return view, other == key })
-	var hidden []*writeback.LostCreate
 	for _, lost := range candidates {
-		if position, err := inodes.locatePlaceholder(ctx, lost, resolve); err != nil {
-			return view, nil, err
+		if position, err := locator.locatePlaceholder(ctx, lost, func(other volume.Key) (bool, error) { return other == key, nil }); err != nil {
+			return nil, err
 		} else if position == key {
 			hidden = append(hidden, lost)
 		}
 	}
-	return view, hidden, nil
+	return hidden, nil
 }
 
 // findPlaceholders returns the lost creates whose placeholder has the name key. It does not block unless the name may have one.
@@ -147,20 +195,31 @@ func (inodes *InodeClient) checkNoPlaceholderBelow(ctx context.Context, key volu
 	if err != nil || top.Type != syscall.S_IFDIR {
 		return err
 	}
-	resolve := inodes.newNameResolver(ctx, func(other volume.Key) (metacache.NameView, bool) { return top, other == key })
-	for _, lost := range candidates {
-		var ancestors []Inode
-		position, err := inodes.locatePlaceholder(ctx, lost, resolve)
-		if err == nil && position.Inode != 0 {
-			ancestors, err = inodes.ListAncestors(ctx, Inode(position.Inode))
+	locator := inodes.newPlaceholderLocator(func(other volume.Key) (metacache.NameView, bool) { return top, other == key })
+	ancestors := map[volume.InodeID][]Inode{}
+	isBelow := func(position volume.Key) (_ bool, err error) {
+		if ancestors[position.Inode] == nil {
+			ancestors[position.Inode], err = inodes.ListAncestors(ctx, Inode(position.Inode))
 		}
-		if err != nil {
+		return slices.Contains(ancestors[position.Inode], Inode(top.Inode)), err
+	}
+	for _, lost := range candidates {
+		if position, err := locator.locatePlaceholder(ctx, lost, isBelow); err != nil {
 			return err
-		} else if slices.Contains(ancestors, Inode(top.Inode)) {
+		} else if position.Inode != 0 {
 			return lost.Err()
 		}
 	}
 	return nil
+}
+
+// checkNoPlaceholderInside precedes the removal of the name key. A directory with a placeholder is not empty.
+func (inodes *InodeClient) checkNoPlaceholderInside(ctx context.Context, key volume.Key) error {
+	err := inodes.checkNoPlaceholderBelow(ctx, key)
+	if errors.Is(err, writeback.ErrLostCreate) {
+		return syscall.ENOTEMPTY
+	}
+	return err
 }
 
 // getPlaceholderEntry returns the placeholder of lost. It has no lease.
@@ -172,9 +231,6 @@ func (inodes *InodeClient) getPlaceholderEntry(ctx context.Context, lost *writeb
 // addPlaceholders inserts those in the range of the scan's page.
 func (listing *Listing) addPlaceholders(ctx context.Context) error {
 	scan, inodes := listing.scan, listing.inodes
-	if err := inodes.checkNotRemoved(ctx, listing.directory, scan.hiddenCreates[0]); err != nil {
-		return err
-	}
 	isInPage := func(key volume.Key) bool {
 		return key.Inode == listing.directory && key.Name > scan.afterName && (scan.isEnd || key.Name <= scan.lastName)
 	}
@@ -182,19 +238,22 @@ func (listing *Listing) addPlaceholders(ctx context.Context) error {
 		return slices.BinarySearchFunc(entries, name, func(entry DirectoryEntry, name string) int { return strings.Compare(entry.Name, name) })
 	}
 	stored := scan.page
-	resolve := inodes.newNameResolver(ctx, func(key volume.Key) (view metacache.NameView, isKnown bool) {
+	locator := inodes.newPlaceholderLocator(func(key volume.Key) (view metacache.NameView, isKnown bool) {
 		if index, isFound := findEntry(stored, key.Name); isFound {
 			view.Inode, view.Type = volume.InodeID(stored[index].Inode), stored[index].Type
 		}
 		return view, isInPage(key)
 	})
+	if err := locator.checkNotRemoved(ctx, listing.directory, scan.hiddenCreates[0]); err != nil {
+		return err
+	}
 	page := slices.Clone(stored)
 	// The first lost create of a name decides its inode, as in a lookup.
 	for _, lost := range slices.Backward(scan.hiddenCreates) {
-		position, err := inodes.locatePlaceholder(ctx, lost, resolve)
+		position, err := locator.locatePlaceholder(ctx, lost, func(key volume.Key) (bool, error) { return isInPage(key), nil })
 		if err != nil {
 			return err
-		} else if !isInPage(position) {
+		} else if position.Inode == 0 {
 			continue
 		}
 		inode, err := inodes.writes.GetPlaceholder(ctx, lost)
@@ -205,7 +264,7 @@ func (listing *Listing) addPlaceholders(ctx context.Context) error {
 		if !isFound {
 			page = slices.Insert(page, index, DirectoryEntry{})
 		}
-		page[index] = DirectoryEntry{Name: position.Name, Inode: Inode(inode)}
+		page[index] = DirectoryEntry{Name: position.Name, Inode: Inode(inode), Type: syscall.S_IFREG}
 	}
 	scan.page = page
 	return nil

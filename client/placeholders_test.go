@@ -48,6 +48,8 @@ func (c *testClient) requirePlaceholder(name string) {
 		_, _, err = c.Inodes().Create(ctx, c.stat(parent).Inode, path.Base(name), os.O_WRONLY|os.O_EXCL, client.NewInode{})
 		require.Equal(c.t, syscall.EIO, client.GetErrno(err))
 		require.ErrorIs(c.t, c.Remove(ctx, parent), syscall.ENOTEMPTY)
+		require.NoError(c.t, c.MkdirAll(ctx, "empty", 0o755))
+		require.ErrorIs(c.t, c.Rename(ctx, "empty", parent), syscall.ENOTEMPTY)
 	}
 }
 
@@ -157,7 +159,62 @@ func TestPlaceholderFollowsThePathOfARemovedDirectory(t *testing.T) {
 		require.NoError(t, east.Symlink(ctx, "/a", "directory/c"))
 		europe.requirePlaceholder("directory/c")
 		require.NoError(t, europe.Remove(ctx, "directory/c"))
-		require.Equal(t, europe.stat("a").Inode, europe.stat("directory/c/.").Inode)
+		europe.requireAbsent("directory/c")
+		east.requireAbsent("directory/c")
+	})
+}
+
+func TestPlaceholderMovesWithADirectoryThatOnlyAListingHasFound(t *testing.T) {
+	for _, replaced := range []string{"directory/a", "directory/a/b"} {
+		t.Run(path.Base(replaced), func(t *testing.T) {
+			runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, top client.Inode) {
+				ctx, east := t.Context(), connectClient(t, cluster, "east")
+				require.NoError(t, europe.Mkdir(ctx, "directory/a", 0o755))
+				europe.Inodes().AddRoot(top)
+				endSessionDuringCreates(cluster, europe, europe.makeOwnedDirectory("directory/a/b"), func() {
+					require.NoError(t, east.RemoveAll(ctx, "directory/a"))
+				}, "file")
+				require.Equal(t, []string{"a", "earlier"}, europe.listNames("directory"))
+				require.NoError(t, east.MkdirAll(ctx, replaced, 0o755))
+				_, err := europe.Inodes().OpenDirectory(top).Read(ctx, 0, false)
+				require.NoError(t, err)
+				require.NoError(t, east.Rename(ctx, "directory/a", "directory/c"))
+				europe.requirePlaceholder(map[string]string{"directory/a": "directory/c/b", "directory/a/b": "directory/c/b/file"}[replaced])
+				europe.requireAbsent("directory/a")
+			})
+		})
+	}
+}
+
+func TestFileThatReplacesTheDirectoryOfALostCreateEndsIt(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, directory client.Inode) {
+		ctx, east := t.Context(), connectClient(t, cluster, "east")
+		endSessionDuringCreates(cluster, europe, directory, func() { require.NoError(t, east.RemoveAll(ctx, "directory")) }, "file")
+		east.save("directory", []byte("saved"))
+		europe.requireContent("directory", []byte("saved"))
+		require.NoError(t, europe.Remove(ctx, "directory"))
+		europe.requireAbsent("directory")
+		east.requireAbsent("directory")
+	})
+}
+
+func TestPlaceholdersDelayNoUnrelatedCall(t *testing.T) {
+	runWithOwnedDirectory(t, func(t *testing.T, cluster *testcluster.Cluster, europe *testClient, _ client.Inode) {
+		ctx, east, names := t.Context(), connectClient(t, cluster, "east"), make([]string, 50)
+		for index := range names {
+			names[index] = fmt.Sprint(index)
+		}
+		endSessionDuringCreates(cluster, europe, europe.makeOwnedDirectory("directory/spool"), func() {
+			require.NoError(t, east.RemoveAll(ctx, "directory/spool"))
+		}, names...)
+		require.NoError(t, europe.Mkdir(ctx, "unrelated", 0o755))
+		// The removed directory is collected meanwhile.
+		time.Sleep(2 * time.Minute)
+		require.Less(t, countTrips(europeRoundTrip, func() {
+			require.NoError(t, europe.Rename(ctx, "unrelated", "moved"))
+			require.NoError(t, europe.Remove(ctx, "moved"))
+			europe.listNames("/")
+		}), 15)
 	})
 }
 

@@ -173,6 +173,10 @@ func (handler *handler) Unlink(_ <-chan struct{}, header *fuse.InHeader, name st
 	return handler.changeEntry(header, name, func(directory client.Inode) error {
 		key := handler.getName(header.NodeId, name)
 		defer handler.beginLinkRemoval(key)()
+		if handler.inodes.HasLostCreates() {
+			// The next daemon must not inherit a lost create that this ends.
+			defer handler.recordPublication()
+		}
 		return handler.inodes.Unlink(handler.withCaller(header, key), directory, name)
 	})
 }

@@ -29,26 +29,32 @@ func newDirectoryNames() *directoryNames {
 	return &directoryNames{roots: map[volume.InodeID]bool{}, names: names}
 }
 
-// getName returns the zero key if the name of directory is unknown.
+// getName returns the zero key for a root, and if the name of directory is unknown.
 func (directories *directoryNames) getName(directory volume.InodeID) volume.Key {
 	directories.mu.RLock()
 	defer directories.mu.RUnlock()
+	if directories.roots[directory] {
+		return volume.Key{}
+	}
 	name, _ := directories.names.Peek(directory)
 	return name
 }
 
-// setName reports whether directory had another name.
-func (directories *directoryNames) setName(directory volume.InodeID, name volume.Key) (isMoved bool) {
+// setName reports false if directory had that name.
+func (directories *directoryNames) setName(directory volume.InodeID, name volume.Key) (isChanged bool) {
 	if directories.getName(directory) == name {
 		return false
 	}
 	directories.mu.Lock()
 	defer directories.mu.Unlock()
-	isMoved = directories.names.Contains(directory)
-	if directories.names.Add(directory, name); isMoved {
+	if directories.roots[directory] {
+		return false
+	}
+	if directories.names.Contains(directory) {
 		directories.moveCount.Add(1)
 	}
-	return isMoved
+	directories.names.Add(directory, name)
+	return true
 }
 
 // getPath fails if a name is unknown, or if the path exceeds volume.MaxDirectoryPathSize.
@@ -93,7 +99,7 @@ func (table *Table) AddRoot(directory volume.InodeID) {
 // NoteDirectory records that the client has found directory under name.
 func (table *Table) NoteDirectory(directory volume.InodeID, name volume.Key) {
 	if table.directories.setName(directory, name) {
-		for _, lost := range table.lostCreates.ListHidden() {
+		for _, lost := range table.lostCreates.listByPathElements(pathElement{directory: directory}) {
 			table.lostCreates.update(lost.Inode, func(lost *LostCreate) { table.directories.updatePath(&lost.CreateRecord) })
 		}
 	}
@@ -101,12 +107,12 @@ func (table *Table) NoteDirectory(directory volume.InodeID, name volume.Key) {
 
 // ListHiddenCreates returns the hidden creates whose placeholder can be an entry of directory.
 func (table *Table) ListHiddenCreates(directory volume.InodeID) []*LostCreate {
-	if table.lostCreates.count.Load() == 0 {
+	if table.lostCreates.IsEmpty() {
 		return nil
 	}
 	// A directory that has replaced one in the path of a create has its name.
 	if name := table.directories.getName(directory); name.Name != "" {
-		return table.lostCreates.ListByComponent(name.Name)
+		return table.lostCreates.listByPathElements(pathElement{name: name.Name}, pathElement{directory: directory})
 	}
 	return table.lostCreates.ListHidden()
 }

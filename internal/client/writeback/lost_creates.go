@@ -49,12 +49,21 @@ type LostCreate struct {
 	IsMarkPending bool
 }
 
-// listComponents returns each name in the path of a hidden create, and none for a superseded one.
-func (lost *LostCreate) listComponents() []volume.Key {
+// pathElement is a name or a directory in a path. Only one of its fields is set.
+type pathElement struct {
+	name      string
+	directory volume.InodeID
+}
+
+// listPathElements returns those of a hidden create, and none for a superseded one.
+func (lost *LostCreate) listPathElements() (elements []pathElement) {
 	if lost.IsSuperseded {
 		return nil
 	}
-	return append(lost.Path.ListComponents(), lost.Name)
+	for _, component := range append(lost.Path.ListComponents(), lost.Name) {
+		elements = append(elements, pathElement{name: component.Name}, pathElement{directory: component.Inode})
+	}
+	return elements
 }
 
 // formatPath returns the path below the root.
@@ -83,14 +92,16 @@ type LostCreates struct {
 	mu                                         sync.Mutex
 	byName                                     map[volume.Key]*LostCreate
 	byInode, byHolder, byPlaceholder, unmarked lostCreateSet
-	// byComponent has the hidden creates under each name in their paths.
-	byComponent map[string]lostCreateSet
+	// byPathElement has the hidden creates under each name and directory in their paths.
+	byPathElement map[pathElement]lostCreateSet
+	// removedDirectories has directories of those paths that are known to be removed. No lease covers that fact, and it is final.
+	removedDirectories map[volume.InodeID]bool
 }
 
 func newLostCreates() *LostCreates {
 	return &LostCreates{
 		byName: map[volume.Key]*LostCreate{}, byInode: lostCreateSet{}, byHolder: lostCreateSet{}, byPlaceholder: lostCreateSet{},
-		unmarked: lostCreateSet{}, byComponent: map[string]lostCreateSet{},
+		unmarked: lostCreateSet{}, byPathElement: map[pathElement]lostCreateSet{}, removedDirectories: map[volume.InodeID]bool{},
 	}
 }
 
@@ -103,6 +114,9 @@ func (creates *LostCreates) replaceLocked(previous, next *LostCreate) {
 	if next != nil {
 		creates.unindexLocked(creates.byName[next.Name])
 		creates.indexLocked(next)
+	}
+	if len(creates.byInode) == 0 {
+		clear(creates.removedDirectories)
 	}
 	creates.count.Store(int64(len(creates.byInode)))
 }
@@ -118,11 +132,11 @@ func (creates *LostCreates) indexLocked(lost *LostCreate) {
 	if lost.IsMarkPending {
 		creates.unmarked[lost.Inode] = lost
 	}
-	for _, component := range lost.listComponents() {
-		if creates.byComponent[component.Name] == nil {
-			creates.byComponent[component.Name] = lostCreateSet{}
+	for _, element := range lost.listPathElements() {
+		if creates.byPathElement[element] == nil {
+			creates.byPathElement[element] = lostCreateSet{}
 		}
-		creates.byComponent[component.Name][lost.Inode] = lost
+		creates.byPathElement[element][lost.Inode] = lost
 	}
 }
 
@@ -137,9 +151,9 @@ func (creates *LostCreates) unindexLocked(lost *LostCreate) {
 	if creates.byHolder[lost.holder] == lost {
 		delete(creates.byHolder, lost.holder)
 	}
-	for _, component := range lost.listComponents() {
-		if delete(creates.byComponent[component.Name], lost.Inode); len(creates.byComponent[component.Name]) == 0 {
-			delete(creates.byComponent, component.Name)
+	for _, element := range lost.listPathElements() {
+		if delete(creates.byPathElement[element], lost.Inode); len(creates.byPathElement[element]) == 0 {
+			delete(creates.byPathElement, element)
 		}
 	}
 }
@@ -197,7 +211,37 @@ func (creates *LostCreates) ListHidden() []*LostCreate {
 
 // ListByComponent returns the hidden creates that have name anywhere in their paths.
 func (creates *LostCreates) ListByComponent(name string) []*LostCreate {
-	return creates.listLostCreates(func() lostCreateSet { return creates.byComponent[name] }, isHidden)
+	return creates.listByPathElements(pathElement{name: name})
+}
+
+// listByPathElements returns the hidden creates whose paths have any of elements.
+func (creates *LostCreates) listByPathElements(elements ...pathElement) []*LostCreate {
+	return creates.listLostCreates(func() lostCreateSet {
+		union := lostCreateSet{}
+		for _, element := range elements {
+			maps.Copy(union, creates.byPathElement[element])
+		}
+		return union
+	}, isHidden)
+}
+
+// IsEmpty reports whether the client has no lost create.
+func (creates *LostCreates) IsEmpty() bool { return creates.count.Load() == 0 }
+
+// NoteRemoval records that directory has been removed, if it is in the path of a hidden create.
+func (creates *LostCreates) NoteRemoval(directory volume.InodeID) {
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	if creates.byPathElement[pathElement{directory: directory}] != nil {
+		creates.removedDirectories[directory] = true
+	}
+}
+
+// IsRemoved reports whether NoteRemoval has recorded directory.
+func (creates *LostCreates) IsRemoved(directory volume.InodeID) bool {
+	creates.mu.Lock()
+	defer creates.mu.Unlock()
+	return creates.removedDirectories[directory]
 }
 
 // MayAffect reports whether a lost create can have name, or its placeholder there.
@@ -207,7 +251,7 @@ func (creates *LostCreates) MayAffect(name volume.Key) bool {
 	}
 	creates.mu.Lock()
 	defer creates.mu.Unlock()
-	return creates.byName[name] != nil || creates.byComponent[name.Name] != nil
+	return creates.byName[name] != nil || creates.byPathElement[pathElement{name: name.Name}] != nil
 }
 
 func findLostCreate[Key comparable](creates *LostCreates, index map[Key]*LostCreate, key Key) *LostCreate {
@@ -247,8 +291,11 @@ func (creates *LostCreates) NoteHolder(name volume.Key, inode volume.InodeID) {
 }
 
 // MoveToDirectory makes lost a create in directory, which has the path of its removed one.
-func (creates *LostCreates) MoveToDirectory(lost *LostCreate, directory volume.InodeID) {
-	creates.update(lost.Inode, func(lost *LostCreate) { lost.Name.Inode = directory })
+func (table *Table) MoveToDirectory(lost *LostCreate, directory volume.InodeID) {
+	table.lostCreates.update(lost.Inode, func(lost *LostCreate) {
+		lost.Name.Inode = directory
+		table.directories.updatePath(&lost.CreateRecord)
+	})
 }
 
 // GetPlaceholder returns the inode number of the placeholder of lost. That of the create may still be open as a regular file.
