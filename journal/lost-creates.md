@@ -100,6 +100,18 @@ A tombstone now also ends the protection, so it must be a real removal; an inten
 
 Deleted: the guess by last component, the refusals that ended after one call, and the listings that failed once. A save without a fault now copies its directory's path, with one allocation.
 
+An independent test then found six faults in it, each with one partition.
+
+| Find | Remedy |
+|---|---|
+| The listing of a mount's root with `--subdir`, or of a replacement that another mount had moved, lacked the placeholder | Both came from selecting creates by the directory's name. They are now also selected by its inode, and each replacement is recorded. |
+| A placeholder hid a file that had taken the directory's name | That file ends the create. A symbolic link stays hidden, since a path could lead through it, and `unlink` removes both. |
+| With 200 creates in a collected directory, an unrelated `rename` took 29 s | A removal is remembered, and a call reads each directory once: 0.15 s. |
+| A daemon that died just after the `unlink` brought the placeholder back | The slot is updated before the reply. |
+| `git add`, `zip -r` and `shutil.make_archive` skipped it, and exited with 0 | With a type in the listing, `git` fails. The other two take any error of `stat` for absence, and remain a limit. |
+
+That limit cannot be removed without a wrong answer. Such a program notices only a name whose `stat` succeeds, and the mount cannot tell this create from one whose name another mount has unlinked. We kept the error.
+
 ## Checks
 
 - `model/lost_creates.pml` covers restoration, tombstones, collection, quotas and removed directories. It holds in 35,216 states, and each of its 10 planted mistakes is caught.
@@ -107,5 +119,6 @@ Deleted: the guess by last component, the refusals that ended after one call, an
 - The simulation's first workload for this lost no create in 150 seeds, because a random fault rarely begins within one trip of a create. A fault that waits for the create lost 12 in 150 seeds, and all passed.
   Without the marks, 8 of those seeds publish an empty or partial file.
 - The workload now also removes directories and unlinks names, and checks what the writer finds. 150 seeds lost 11 creates without a file, 4 of them with a removed directory, and all passed.
+  Without placeholders, 6 of those seeds fail.
 - A review of the finished code found three more gaps, each now with a test. A program inside the removed directory found the name absent there. The move of any directory forgot the loss once that
   directory was collected, so an empty file in its replacement could be read. And the kernel could cache the absence of a directory between the heal and the refusal of the create.
