@@ -8,6 +8,7 @@ import (
 	"compress/bzip2"
 	"compress/gzip"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +29,11 @@ const (
 	maxTrailerSize = 64 << 20
 )
 
-var errUnknownFormat = errors.New("it is no zip archive, and no tar archive that is plain or compressed by gzip, bzip2 or zstd")
+var (
+	errUnknownFormat = errors.New("it is no zip archive, and no tar archive that is plain or compressed by gzip, bzip2 or zstd")
+	errNoEndMarker   = errors.New("the archive is truncated or damaged: its last entry is not followed by the end marker and zeros only")
+	errForeignIndex  = errors.New("the archive is truncated or damaged: its central directory lacks its first entry")
+)
 
 // Read returns the tree of the archive in input. The caller closes it. An archive without entries is an error.
 func Read(ctx context.Context, input io.Reader, options Options) (*Tree, error) {
@@ -75,6 +80,8 @@ type countingReader struct {
 	ctx      context.Context
 	source   io.Reader
 	readSize int64
+	// nonzeroEnd is the offset after the last byte that was not 0.
+	nonzeroEnd int64
 }
 
 func (reader *countingReader) Read(buffer []byte) (int, error) {
@@ -82,6 +89,9 @@ func (reader *countingReader) Read(buffer []byte) (int, error) {
 		return 0, context.Cause(reader.ctx)
 	}
 	count, err := reader.source.Read(buffer)
+	if size := len(bytes.TrimRight(buffer[:count], "\x00")); size > 0 {
+		reader.nonzeroEnd = reader.readSize + int64(size)
+	}
 	reader.readSize += int64(count)
 	return count, err
 }
@@ -122,12 +132,8 @@ func (tree *Tree) readTar(ctx context.Context, input io.Reader) error {
 		entryEnd := counter.readSize
 		header, err := archive.Next()
 		switch {
-		case errors.Is(err, io.EOF) && counter.readSize-entryEnd < tarBlockSize:
-			return errors.New("the archive is truncated: it lacks the end marker")
 		case errors.Is(err, io.EOF):
-			// A decompressor verifies its checksum at the end of its input.
-			_, err = copyLimited(io.Discard, counter, maxTrailerSize)
-			return err
+			return checkTarEnd(counter, entryEnd)
 		case err != nil:
 			return err
 		case header.Typeflag == tar.TypeXGlobalHeader:
@@ -147,6 +153,20 @@ func (tree *Tree) readTar(ctx context.Context, input io.Reader) error {
 	}
 }
 
+// checkTarEnd reads the rest of input, and requires whole blocks of zeros after the entry that ends at entryEnd.
+// tar.Reader also returns io.EOF if its input ends after an extended header, and at a zeroed range that precedes further entries.
+func checkTarEnd(input *countingReader, entryEnd int64) error {
+	// A decompressor verifies its checksum at the end of its input. gzip.ErrHeader follows that check, if the compressed stream is padded.
+	if _, err := copyLimited(io.Discard, input, maxTrailerSize); err != nil && !errors.Is(err, gzip.ErrHeader) {
+		return err
+	}
+	markerOffset := (entryEnd + tarBlockSize - 1) / tarBlockSize * tarBlockSize
+	if input.readSize < markerOffset+tarBlockSize || input.nonzeroEnd > markerOffset {
+		return errNoEndMarker
+	}
+	return nil
+}
+
 // readZip first copies input, because the index of a zip archive is at its end.
 func (tree *Tree) readZip(ctx context.Context, input io.Reader) error {
 	file, err := createUnlinkedFile()
@@ -162,12 +182,35 @@ func (tree *Tree) readZip(ctx context.Context, input io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if err := checkZipStart(file, archive); err != nil {
+		return err
+	}
 	for _, entry := range archive.File {
 		if err := tree.addZipEntry(ctx, entry); err != nil {
 			return fmt.Errorf("entry %q: %w", entry.Name, err)
 		}
 	}
 	return nil
+}
+
+// checkZipStart requires that archive lists the entry at the start of file. If file is truncated, zip.NewReader may
+// have found the central directory of another archive that file stores without compression.
+func checkZipStart(file io.ReaderAt, archive *zip.Reader) error {
+	const localHeaderSize, nameSizeOffset, extraSizeOffset = 30, 26, 28
+	header := make([]byte, localHeaderSize)
+	if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if !bytes.HasPrefix(header, []byte("PK\x03\x04")) {
+		return nil // The archive is empty, or starts with the marker of a split archive.
+	}
+	expected := localHeaderSize + int64(binary.LittleEndian.Uint16(header[nameSizeOffset:])) + int64(binary.LittleEndian.Uint16(header[extraSizeOffset:]))
+	for _, entry := range archive.File {
+		if offset, err := entry.DataOffset(); err != nil || offset == expected {
+			return err
+		}
+	}
+	return errForeignIndex
 }
 
 var zipFileTypes = map[fs.FileMode]uint32{0: syscall.S_IFREG, fs.ModeDir: syscall.S_IFDIR, fs.ModeSymlink: syscall.S_IFLNK}

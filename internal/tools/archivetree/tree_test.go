@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -167,6 +168,35 @@ func TestDamagedArchiveIsAnError(t *testing.T) {
 	}
 	_, err := readSummary(t, buildTar(t, "file=x"), Options{StripCount: 1})
 	require.ErrorContains(t, err, "no entry")
+}
+
+func TestArchiveThatEndsEarlyIsAnError(t *testing.T) {
+	// A long name needs an extended header.
+	plain := buildTar(t, "first=content", strings.Repeat("n", 200)+"=content", "last=content")
+	for size := tarBlockSize; size < len(plain)-tarBlockSize; size += tarBlockSize / 4 {
+		_, err := readSummary(t, plain[:size], Options{})
+		require.Error(t, err, "%d of %d bytes", size, len(plain))
+	}
+	clear(plain[2*tarBlockSize : 6*tarBlockSize])
+	_, err := readSummary(t, plain, Options{})
+	require.ErrorIs(t, err, errNoEndMarker)
+
+	nested := buildZip(t, "library.jar="+string(buildZip(t, "inner=content")), "last=content")
+	summary, err := readSummary(t, nested, Options{})
+	require.NoError(t, err)
+	require.Len(t, summary, 2)
+	truncated, _, _ := bytes.Cut(nested, []byte("last"))
+	_, err = readSummary(t, truncated, Options{})
+	require.ErrorIs(t, err, errForeignIndex)
+}
+
+func TestPaddingAfterAnArchiveIsAccepted(t *testing.T) {
+	plain, padding := buildTar(t, "file=content"), make([]byte, 10<<10)
+	for _, archive := range [][]byte{plain, compressGzip(t, plain)} {
+		summary, err := readSummary(t, slices.Concat(archive, padding), Options{})
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"file": "100750 1 content"}, summary)
+	}
 }
 
 func FuzzRead(f *testing.F) {
