@@ -17,6 +17,10 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
+// smallStreamCount bounds the streams of small chunks to one node. One goroutine of the node decrypts and verifies each, at about
+// 20,000 chunks of 16 KiB per second. Only a bulk load has enough bytes in flight to open a second. See journal/backups.md.
+const smallStreamCount = 4
+
 const (
 	// probeInterval is how long calls may go unanswered before their node is probed.
 	probeInterval = 300 * time.Millisecond
@@ -115,6 +119,7 @@ func (client *Client) openLinkLocked(node volume.NodeID, link *link) {
 	open := func(method string, onResults func(*chunkpb.TransferResults)) *chunklink.Link {
 		opened := chunklink.New(link.ctx, chunklink.Config{
 			Node: node, Pool: client.config.Pool, Method: method, IdleTimeout: streamIdleTimeout, OnResults: onResults,
+			SmallStreamCount: smallStreamCount,
 		})
 		client.startWorkerLocked(opened.Wait)
 		return opened

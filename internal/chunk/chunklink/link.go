@@ -5,6 +5,7 @@
 package chunklink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -39,6 +40,8 @@ type Config struct {
 	NeedsWarmup bool
 	// IsBackground makes the window shrink before those of other links do.
 	IsBackground bool
+	// SmallStreamCount, unless 0, replaces the limit on the streams of small chunks.
+	SmallStreamCount int
 	// OnResults, unless nil, sees each message of results.
 	OnResults func(*chunkpb.TransferResults)
 }
@@ -256,7 +259,11 @@ func (channel *channel) chooseStreamLocked() *stream {
 			leastBusy = stream
 		}
 	}
-	channel.addStreamLocked(maxStreamCounts[channel.class])
+	maxCount := maxStreamCounts[channel.class]
+	if channel.class == chunk.Small {
+		maxCount = cmp.Or(channel.link.config.SmallStreamCount, maxCount)
+	}
+	channel.addStreamLocked(maxCount)
 	return leastBusy
 }
 

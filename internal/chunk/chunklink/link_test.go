@@ -256,6 +256,23 @@ func TestSilentNodeAndClosedLinkFailSentAndWaitingChunks(t *testing.T) {
 	})
 }
 
+func TestOnlyABulkLoadOfSmallChunksOpensFurtherStreams(t *testing.T) {
+	const chunkSize = 16 << 10
+	node := &testNode{handle: func(incoming *Incoming, _ io.Reader) {
+		incoming.BeginService()
+		time.AfterFunc(100*time.Millisecond, func() { incoming.Answer(nil) })
+	}}
+	runWithLink(t, node, func(t *testing.T, link *Link, _ func()) {
+		link.config.SmallStreamCount = 3
+		for _, step := range []struct{ chunkCount, expectedStreamCount int }{{streamShare / chunkSize, 1}, {32 * streamShare / chunkSize, 3}} {
+			for _, result := range sendChunks(link, step.chunkCount, chunkSize) {
+				require.NoError(t, <-result)
+			}
+			require.Equal(t, step.expectedStreamCount, node.streamCount)
+		}
+	})
+}
+
 func TestIdleStreamIsClosedAndReopened(t *testing.T) {
 	node := &testNode{handle: acknowledge}
 	runWithLink(t, node, func(t *testing.T, link *Link, _ func()) {

@@ -135,7 +135,7 @@
 //   - Memory budget for uploads, for forwarded chunks and for reads: each 32 MiB of small, 64 MiB of medium and 128 MiB of bulk
 //     chunks.
 //   - Backlog for one peer or the local disk: three budgets.
-//   - Streams to one node: 1 small, 4 medium and 8 bulk, each for uploads and for reads; 256 MiB unanswered per class.
+//   - Streams to one node: 1 small (4 from a client), 4 medium and 8 bulk, each for uploads and for reads; 256 MiB unanswered per class.
 //   - Queue for a budget: 10 s, and 16 times its size.
 //   - Repair in flight: 64 MiB per peer.
 //   - References in one request: 4,096.
