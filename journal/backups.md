@@ -26,10 +26,39 @@ The rejected options were reasoned, and not built.
 
 ## Measurements
 
-docs/benchmarks.md has the rates. The restore of large files, and of 16 KiB files, misses its goal. The cause is not established. The restore used
-20 s of CPU time in both runs, which took 25 s and 13 s, and the backup's rate also differed by a factor of two. That suggests the one disk,
-which takes three copies. The write buffer also bounds the rate, to its size per commit time. `scripts/backup-cost.py` now prints the rate of
-`kivo import` on the same files, and `TMPDIR=/dev/shm` removes the disk; neither has been run on an idle machine.
+docs/benchmarks.md has the rates. The first runs restored 11,700 files of 16 KiB per second and 170 to 339 MB/s, and the cause was unknown.
+
+**Large files are bound by the test machine's disk.** Its three nodes write three copies to one virtual disk. The limit of the command is its
+write buffer per upload and commit, 224 MiB in about 0.2 s, or 1.1 GB/s. With 2 GiB, alternating on 32 idle cores:
+
+| | One shared disk | `TMPDIR=/dev/shm` |
+|---|---|---|
+| Restore, MB/s | 262, 360, 212 | 563, 538, 572 |
+| The machine's disk writes meanwhile, MB/s | 790, 1,084, 640 | 0 |
+| `kivo import` of the same files, MB/s | 291, 187, 422 | 594, 580, 627 |
+| Restore of 60,000 files of 16 KiB, files/s | 15,100, 15,600, 16,100 | 16,600, 15,800, 15,300 |
+
+**Small files are not.** A run has about 0.7 s of serial round trips, for its session and the first directories, which a short benchmark counts as a low rate.
+After that 8,192 files are in flight, and a batch takes 230 ms to upload and 75 ms to commit, against floors of 30 ms. So they queue in the upload.
+Three suspects were each given a switch. Seconds for 100,000 files of 16 KiB, in three runs on disk and three in memory; the host was
+starved in the last of each, which is omitted:
+
+| Change | Disk | Memory | |
+|---|---|---|---|
+| None | 6.2, 5.6 | 7.2, 5.7 | |
+| A store syncs three segments of small chunks at once, not one | 6.3, 6.2 | 5.6, 5.9 | the first guess, and wrong |
+| A node's budget for small uploads is 96 MiB, not 32 | 5.6, 5.5 | 5.6, 5.9 | within the noise |
+| Four streams of small chunks on every link, not one | 5.8, 5.7 | 6.5, 5.1 | left up to 3% of third copies to repair |
+| All three | 5.5, 5.3 | 5.3, 5.2 | |
+| None, with two nodes per region | 5.1, 5.3 | 4.9, 5.0 | |
+
+In a profile of a busy machine, the goroutine that receives a client's stream used 37 µs for each chunk, to decrypt, copy and verify it. That was the largest
+serial stage. So only a client's links now open up to four streams, which leaves the links between nodes, and so every save, as they were. Alternating, with 200,000 files in
+memory, that alone took the restore from 19,800, 18,600 and 19,300 files/s to 21,700, 19,700 and 21,000. Those runs timed the script's `kivo backup restore` by itself,
+from one repository. The next limit is not established. Two nodes per region helped, so it is probably in the nodes, which all store every chunk here.
+
+**A repeated restore thrashed its cache.** Each of 512 workers compared one file from a blob of its own, 1 MiB with 64 files, in a cache of 96 MiB. Now 16 pages are compared
+at a time, each in order. That took it from 7,600 to 23,000 files/s, and from 2,300 to 210 µs of CPU time per file (60,000 files before, 100,000 after).
 
 The first guess about memory was wrong. With 8 large files it stayed below 900 MiB, but with 128 the backup took 1,080 MiB and the restore 1,106 MiB:
 each copy in progress had its own buffers. These changes were measured only together, on a busy machine, and gave 851 and 775 MiB:
@@ -40,6 +69,23 @@ each copy in progress had its own buffers. These changes were measured only toge
 | Backup: data being read; packs being uploaded | 96; 128 | 64; 96 |
 | Restore: blocks being copied; blobs being read; cached blobs; the client's cache | 256; 64; 128; 256 | 32; 48; 96; 32 |
 | Restore: the write buffer, raised for the rate | 128 | 224 |
+
+## A damaged volume
+
+A client that commits half of a transaction, or a chunk that it never uploads, failed every backup, and a directory cycle kept it from ending.
+The missing invariant: whatever the volume has, the directories of a backup form a tree, and each path either has its data or says why not.
+
+| Decision | Rejected | Why |
+|---|---|---|
+| A subdirectory is accepted under its first name in its own parent | A set of visited directories | An incremental run visits few, and the walk's order would decide which path keeps the tree. |
+| A damaged entry or piece keeps its row, with the cause | Omitting the row | A restore would succeed quietly, and `--delete` would remove the destination's intact file. |
+| The paths are listed from the new backup's rows | Finding each path in the snapshot | That lists a directory for each damaged file, and misses hard links. The verifier names exactly what a restore fails. |
+| The run after an incomplete one compares all rows | An index of damaged inodes | A repair can change only the other half of a link. The price is a walk for each backup until the repair: 55 s at 10 million files, extrapolated. |
+| Only a final answer of the stores is damage | A timeout for each chunk | An outage would yield backups without data. |
+| `prune --keep` spares the newest complete backup | | A timer would otherwise delete the last copy of a lost file. |
+
+An incremental run must also see an inode that lost its parent while that parent's entry stayed, so it describes each changed inode in both snapshots.
+`kivo restore --snapshot` and `kivo snapshot diff` had the same unbounded walks.
 
 ## The procedure that it replaces
 
@@ -60,6 +106,8 @@ also edited each configuration file. A message that stops the added nodes would 
 
 ## What is left
 
+- If a faulty client removes every link of a file with several names and leaves an entry outside its parent, an incremental run exits 0. `verify` and a restore name that entry.
+- A directory whose only entry is not in its parent is left out with its tree, until `kivo fsck --repair`.
 - A changed directory is listed in full, so one change in a directory of 10 million entries reads them all.
 - A restore holds the listing of each directory in progress in memory, and a damaged page fails its whole directory.
 - Pages that deletions have left nearly empty are not merged.

@@ -49,6 +49,19 @@ them at the seal would save that commit. It would also need a queue of unbounded
   | The seal lists no transaction | 8 of 24 |
   | A seal succeeds after its freeze has timed out | 2 of 48 |
 
+- Five mistakes were planted in retention, and run on the 24 seeds of CI, of which 8 take snapshots. `kivo fsck` or the audit reported most:
+
+  | Planted mistake | Seeds that fail |
+  |---|---|
+  | A retained chunk is also queued for collection | 7 |
+  | No snapshot counts as a user of a chunk | 7 |
+  | A deletion frees rows that another snapshot reads | 6 |
+  | A deletion frees chunks that another snapshot reads | 1; `kivo verify` also fails within 30 s |
+  | The log's verdict on a swept chunk ignores snapshots | 0; `TestChunkStaysExactlyWhileASnapshotReadsIt` fails |
+
+  No seed lasts the 10 minutes until a sweep. A cluster test that waited for it cost 15 s and missed that mistake too, since the sweep first asks a replica.
+  `kivo verify` read only files that the live volume still had, so it now also reads each snapshot's version of the files that are replaced all the time.
+
 ## Measurements
 
 `scripts/snapshot-cost.py --snapshots N -- --clients 4 --churn 0 --duration 25` offers 790 requests/s of the publisher's workload through 12 mounts.
@@ -64,7 +77,8 @@ The runs alternated, on 16 cores that other work also used. The round trips were
 | Mounts' CPU time per request, which snapshots cannot affect | 746, 672, 623 µs | 702, 713, 778 µs |
 | Nodes' allocations per request | 460 to 461, 47.4 KB | 460, 48.2 to 49.2 KB |
 
-A second series, at twice the rate, is in docs/benchmarks.md.
+A later series on idle cores, at six times the rate, is in docs/benchmarks.md. Its nodes' CPU time also varies by 16%, with the host. Divided by that of
+the load generator, whose work is fixed, it is 3.06, 2.98 and 2.94 without snapshots, and 2.97, 3.04 and 3.03 with 48: 2% more at the median.
 
 The times vary by more than the 5% of the goal, and the nodes' CPU time follows that of
 the mounts. So these runs show no cost, and cannot exclude one of 5%. The workload mostly writes new files, which copy only their directory's row.
