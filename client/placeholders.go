@@ -13,8 +13,8 @@ import (
 )
 
 // A lost create is hidden while no other file is known to have had its name, and it cannot be restored. Neither "absent" nor "present"
-// is then known to be right. So this client shows a placeholder at the first component of its path that is missing. That is listed
-// as a regular file, so that no program skips it for its type, and can be unlinked or replaced. Every other use of it fails with EIO, as does the move of a directory above it.
+// is then known to be right. So this client shows a placeholder at the first component of its path that is missing. That is listed,
+// and can be unlinked or replaced. Every other use of it fails with EIO, as does the move of a directory above it.
 //
 // Linux unlinks only a name whose lookup succeeds. So LookupName returns a symbolic link whose attributes and target cannot be read.
 
@@ -264,7 +264,11 @@ func (listing *Listing) addPlaceholders(ctx context.Context) error {
 		if !isFound {
 			page = slices.Insert(page, index, DirectoryEntry{})
 		}
-		page[index] = DirectoryEntry{Name: position.Name, Inode: Inode(inode), Type: syscall.S_IFREG}
+		// A program skips the name of a regular file that it does not want. It must call stat for an unknown type, which fails.
+		page[index] = DirectoryEntry{Name: position.Name, Inode: Inode(inode)}
+		if inodes.writes.LostCreates().FindByName(position) != nil {
+			page[index].Type = syscall.S_IFREG
+		}
 	}
 	scan.page = page
 	return nil

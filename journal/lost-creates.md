@@ -108,7 +108,7 @@ An independent test then found six faults in it, each with one partition.
 | A placeholder hid a file that had taken the directory's name | That file ends the create. A symbolic link stays hidden, since a path could lead through it, and `unlink` removes both. |
 | With 200 creates in a collected directory, an unrelated `rename` took 29 s | A removal is remembered, and a call reads each directory once: 0.15 s. |
 | A daemon that died just after the `unlink` brought the placeholder back | The slot is updated before the reply. |
-| `git add`, `zip -r` and `shutil.make_archive` skipped it, and exited with 0 | With a type in the listing, `git` fails. The other two take any error of `stat` for absence, and remain a limit. |
+| `git add`, `zip -r` and `shutil.make_archive` skipped it, and exited with 0 | With a type in the listing, `git` fails. That of a directory must have none, or `find` skips it without any failed call; `git` then skips it. The other two take any error of `stat` for absence, and remain a limit. |
 
 That limit cannot be removed without a wrong answer. Such a program notices only a name whose `stat` succeeds, and the mount cannot tell this create from one whose name another mount has unlinked. We kept the error.
 

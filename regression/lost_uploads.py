@@ -1,7 +1,6 @@
 """The steps of scripts in which europe loses the create of a file, and ignores the error of its close."""
 
 import contextlib
-import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
