@@ -334,7 +334,8 @@ func listPromiseCases() []promiseCase {
 }
 
 func TestEachCheckSeparatesValidFromInvalidHistories(t *testing.T) {
-	isCovered := map[string]bool{"snapshots": true} // Its cases are no lists of operations: see TestCheckSnapshotsFindsEachBrokenPromise.
+	// Their cases are no lists of operations: see TestCheckSnapshotsFindsEachBrokenPromise and TestWatchesAccountForEveryChange.
+	isCovered := map[string]bool{"snapshots": true, "watches": true}
 	for _, test := range listPromiseCases() {
 		isCovered[test.check] = true
 		t.Run(test.check+"/"+test.name, func(t *testing.T) {
