@@ -93,6 +93,13 @@ tenant was active, and the other after its row was gone, so neither saw a change
 A real crossing between shards takes one more round and 100 ms. A false one needs a whole creation or deletion between the votes of both attempts;
 excluding that too would need the refusing shard's label in its reply.
 
+## Measuring a difference of 2%
+
+Alternating runs of one process differed by more than 10%. Four clusters that run at the same time share the host's noise: two equal ones differed by 0.1 to 1.6%, and mostly by under 0.5%.
+The first form of that benchmark sampled a fixed period under Zipf-skewed sites at 1,500 saves/s. Every cluster ended 4 to 15 s late, and those with tenants up to 1.3 s later still,
+so they had made fewer saves. It now counts a fixed number of saves. A CPU profile of the in-process benchmark attributes about 2% to the code of tenants: the check of the quota 0.8%,
+the counters 0.5% and the division of shares 0.5%.
+
 ## Load per client
 
 Counters for each session in each replica would add work to every request. So clients count their own requests and bytes, and send the rates with their keep-alives.
