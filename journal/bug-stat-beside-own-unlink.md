@@ -14,3 +14,6 @@
 - Wrong guess: that other regions do not wait for a mount's own recall, so that every `unlink` of a cached name needs the retry that a rename gets.
   `exemption.go` exempts only the mount's own calls. A probe without a starved caller made 143 overlapping calls and found nothing.
 - Cost (reasoned): one read of `/proc` per mutation of a name that has a timeout. For a hidden caller, other mounts wait 0.1 s for that name, which is an assumed bound.
+- Second find, by an independent test: a caller of `mkdir` that was also late for its lookup started the timeout of the absence after the recorded one, so the wait ended early.
+  A mutation now extends the record by a full timeout (`TestMutationCoversTimeoutThatItsCallerStartedLate`). With two busy processes, 0 of 16 rounds were stale, against 1 of 8.
+  With eight, 15 of 16 still were. Inferred cause: the stall then outlasts the record, which is the documented limit for stalls of over 1 s inside the kernel.

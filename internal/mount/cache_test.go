@@ -282,6 +282,20 @@ func TestOwnRecallWaitsUntilItsCallerHasRun(t *testing.T) {
 	}
 }
 
+func TestMutationCoversTimeoutThatItsCallerStartedLate(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		time.Sleep(maxKernelTimeout + 2*replyProcessingTimeout)
+		unlink, start := fixture.newReply(), time.Now()
+		fixture.readScheduling = func(uint32) threadinfo.SchedulingState { return threadinfo.SchedulingState{IsRunnable: true} }
+		fixture.names.beginMutation(unlink, testName)
+		fixture.names.endEntry(unlink, testName)
+		fixture.finishReply(unlink)
+		fixture.Invalidate(client.Invalidation{Names: []client.Name{testName}, IsOwn: true})
+		assert.GreaterOrEqual(t, time.Since(start), maxKernelTimeout)
+	})
+}
+
 func TestRenameWaitsForRevalidationThatWouldUndoItsRetry(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		const stallTime = 300 * time.Millisecond

@@ -98,6 +98,13 @@ func (table *entryTable) beginMutation(names []client.Name, answered chan struct
 	table.renames.countMutation(names, 1, now)
 	for _, name := range names {
 		table.mutations[name] = answered
+		// A caller that was slow to process its lookup has started that timeout only now. The lookup of a retry has none.
+		if entry, isGranted := table.grants[name]; isGranted && !entry.isEnding && !table.renames.isSource(name) {
+			if expiry := now.Add(maxKernelTimeout); expiry.After(entry.expiry) {
+				entry.expiry = expiry
+				table.grants[name] = entry
+			}
+		}
 		table.suspendTimeouts(name.Directory, now.Add(mutationQuietTime))
 	}
 }
