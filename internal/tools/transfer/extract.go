@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/tools/archivetree"
 )
 
@@ -37,7 +38,10 @@ func Extract(ctx context.Context, archive Archive, destination string, options O
 	if onChange := options.OnChange; onChange != nil {
 		options.OnChange = func(action Action, path string) { onChange(action, strings.Replace(path, stagingName, name, 1)) }
 	}
-	return runCommand(ctx, commandExtract, options, progress, func(ctx context.Context, t *transfer) error {
+	// Once the rename has begun, its outcome is the result, whether or not ctx ends.
+	var isPublishing bool
+	var publicationErr error
+	err := runCommand(ctx, commandExtract, options, progress, func(ctx context.Context, t *transfer) error {
 		parent, err := t.openPath(ctx, parentPath, true)
 		if err != nil {
 			return err
@@ -55,20 +59,44 @@ func Extract(ctx context.Context, archive Archive, destination string, options O
 		t.progress.Scanned.Add(1)
 		t.copyItems(ctx, staging, []item{{source: root.newEntry(selfName), parent: staging, name: stagingName, isOperand: true}})
 		staging.waitForAll()
+		cleanupCtx, cancel := newCleanupContext(ctx)
+		defer cancel()
 		if count := t.progress.Failed.Load(); count > 0 || ctx.Err() != nil {
-			t.removeStaging(ctx, staging, stagingName)
+			t.removeStaging(cleanupCtx, staging, stagingName)
 			return fmt.Errorf("%d paths failed, so %q is unchanged", count, destination)
 		}
-		if err := publishTree(ctx, parent, stagingName, name, archive.IsReplacing); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EINTR) {
-			return fmt.Errorf("%w; the rename may have taken effect, and %q may be left", err, parent.getPath(stagingName))
-		} else if t.removeStaging(ctx, staging, stagingName); err != nil {
-			return err
-		}
-		if t.progress.Failed.Load() > 0 {
-			return fmt.Errorf("%q is complete, but a part of its old tree is left in %q", destination, parent.getPath(stagingName))
-		}
-		return nil
+		isPublishing, publicationErr = true, t.finishExtraction(cleanupCtx, staging, stagingName, name, archive.IsReplacing)
+		return publicationErr
 	})
+	if isPublishing {
+		return publicationErr
+	}
+	return err
+}
+
+// newCleanupContext returns a context that ends cleanupTimeout after ctx.
+func newCleanupContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	cleanupCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		_ = wait.Sleep(cleanupCtx, cleanupTimeout) // It fails only after cancel.
+		cancel()
+	})
+	return cleanupCtx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// finishExtraction publishes the complete tree at stagingName, and removes what is there afterwards.
+func (t *transfer) finishExtraction(ctx context.Context, parent *target, stagingName, name string, isReplacing bool) error {
+	err := publishTree(ctx, parent.directory, stagingName, name, isReplacing)
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EINTR) {
+		return fmt.Errorf("%w; the rename may have taken effect, and %q may be left", err, parent.getPath(stagingName))
+	}
+	if isRemoved := t.removeStaging(ctx, parent, stagingName); err == nil && !isRemoved {
+		return fmt.Errorf("%q is complete, but a part of its old tree is left in %q", parent.getPath(name), parent.getPath(stagingName))
+	}
+	return err
 }
 
 // checkExtractionTarget refuses a destination that the final rename would not replace, before the archive is read.
@@ -104,15 +132,11 @@ func publishTree(ctx context.Context, parent directory, stagingName, name string
 	return err
 }
 
-// removeStaging removes the tree at stagingName, if there is one. After an interrupt, it continues for cleanupTimeout.
-func (t *transfer) removeStaging(ctx context.Context, parent *target, stagingName string) {
-	if ctx.Err() != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-	}
+// removeStaging removes the tree at stagingName, if there is one.
+func (t *transfer) removeStaging(ctx context.Context, parent *target, stagingName string) (isRemoved bool) {
 	found, err := describeEntry(ctx, parent.directory, stagingName)
-	if t.reportFailure(ctx, parent.getPath(stagingName), err); found != nil {
-		t.removeEntries(ctx, parent, []client.DirectoryEntry{found.getDirectoryEntry()})
+	if t.reportFailure(ctx, parent.getPath(stagingName), err); found == nil {
+		return err == nil
 	}
+	return t.removeEntries(ctx, parent, []client.DirectoryEntry{found.getDirectoryEntry()})
 }

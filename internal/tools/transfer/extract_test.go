@@ -110,6 +110,26 @@ func TestExtractReplacesATreeOnlyWholeAndOnRequest(t *testing.T) {
 	})
 }
 
+func TestExtractRemovesTheOldTreeAfterAnInterrupt(t *testing.T) {
+	runEmptyFixture(t, func(t *testing.T, f *fixture) {
+		f.writeFile("old/file", 10)
+		require.NoError(t, f.extractArchive(t.Context(), f.buildArchive(), transfer.Options{}))
+		require.NoError(t, os.Rename(f.getPath("old"), f.getPath("new")))
+		archive := f.buildArchive()
+		archive.IsReplacing = true
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		require.NoError(t, f.extractArchive(ctx, archive, transfer.Options{OnChange: func(action transfer.Action, _ string) {
+			if action == transfer.ActionDelete {
+				cancel()
+			}
+		}}))
+		require.Error(t, ctx.Err())
+		require.Equal(t, []string{"site"}, f.listVolume("/"))
+		require.Equal(t, []string{"new"}, f.listVolume("/site"))
+	})
+}
+
 func TestExtractPublishesNothingIfAPathFails(t *testing.T) {
 	runEmptyFixture(t, func(t *testing.T, f *fixture) {
 		f.writeFile("file", 10)
