@@ -35,3 +35,6 @@ The goal was to see rates of 1 in 500. Only the cheapest tests ran that often; t
 One bound is close but never failed: `TestWritersShiftAwayFromASlowNodeAndReturn` is 4.4 standard deviations from it (80 runs).
 
 A test in virtual time should change state between the product's ticks, or call `synctest.Wait` first.
+
+`make test-upgrade` can still hang, and did once on a host at a load of 500. Its dev cluster has the controller of `d137f2c`, whose `pause` waits until every thread of a daemon is stopped.
+A thread that reads a caller's page table cannot stop while that caller waits for the paused daemon. The current controller counts such a thread as stopped.

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from polling import wait_until
 
 NODE_NAME = "europe-node-0"
 FILE_COUNT = 400
@@ -71,6 +72,10 @@ def check(is_control: bool) -> None:
         segment = max((directory / "chunks/segments").iterdir(), key=lambda path: path.stat().st_size)
         fragment_file(segment)
         cluster.run_command("umount", directory)
+        # A mount namespace that another process has made meanwhile keeps the file system mounted, until the mount point is removed.
+        directory.rmdir()
+        directory.mkdir()
+        wait_until(lambda: not cluster.run_command("losetup", "--associated", image).stdout, "the release of the loop device")
         extents = cluster.run_command("debugfs", "-R", f"stat {segment.relative_to(directory)}", image).stdout
         block = re.search(r"\(0-\d+\):(\d+)" if is_control else r"\(ETB0\):(\d+)", extents)
         if not block:
