@@ -66,3 +66,34 @@ The variants alternated, and each row adds to the previous one. The host took up
 
 The first version found those ranges with `mincore`, and cost 4.4% of a node: `MADV_COLLAPSE` drains the LRU lists of all processors, even for a range that is a huge page already. `PAGEMAP_SCAN` tells those apart.
 A collapse into memory that the hypervisor had not backed yet took 12 ms at the median, under the lock of the address space. Touching and freeing a huge page just before cut that to 4 ms, on a busy host.
+
+## Smaller changes
+
+Shares are of one node's profile at about 4,000 requests/s on a busy host. None was timed by itself.
+
+| Change | Evidence |
+|---|---|
+| The ownership policy runs beside the replica | It held the leader's mutex for 2 to 5 ms, in 32 of 60 rounds. The replica now only lists its writes. |
+| A flush releases 256 records per batch | Releasing all at once was 0.9% of a node at the peak, in one hold of the mutex per flush. |
+| The scrub reads 256 KiB at a time from one open file | 4.8% → 2.4%, in two nodes of one cluster. Most of the rest is the lookup of each chunk in the index. |
+| A pull stores its cursors in one batch, and a report scans no groups while all nodes work | A pull's goroutine ran for 2 to 3 ms, most of it in up to 256 commits under the mutex that every chunk transfer takes. |
+| A read counts as slow only if its thread slept, or it took 1 ms | On a busy host reads from memory took 60 µs and switched preloading on. That cost 2.7% in apply alone, to move 1.1% off the mutex. In the runs above, preloads fell from 754–3,431 to 4–13. |
+| A preloaded request resumes through the inbox | At the peak a dozen of them waited for one mutex at a time. |
+
+## What stands in the way
+
+**The goal of 150 µs is missed**, at 370. On 9 nodes of 8 cores the peak costs 414 µs ([where-the-time-goes.md](where-the-time-goes.md)).
+
+- **Cost is per message, and elastic.** At 4,000 requests/s, system calls were 20% of a node and the scheduler 12%. In one cluster, a node with these changes spent 6 points less on Pebble, the scrub
+  and collection than its peer, but only 2 points less in all: it ran more iterations of the Raft loop, and slept and woke more. Only fewer frames per request can cut that.
+- **Apply is flat.** It is 13% of a node, and no step under it exceeds 1.5%. It still runs on one thread per shard, so one busy directory is bounded by it.
+- **Inline data is rewritten by every compaction.** Flushes and compactions were 11% of a node at the peak before these changes.
+
+Not built, with gains estimated from the profiles:
+
+| Option | Gain | Why not |
+|---|---|---|
+| Read a cached chunk on its stream's goroutine, with `RWF_NOWAIT` | 1.5% | tmpfs refuses the flag, and a chunk's first read misses the page cache. |
+| Commit the chunk index every 50 ms | 1.5% | Readers would need an overlay that a hung write cannot block. |
+| No second `read` to find a socket empty | 1% | Go's poller discards readiness at the start of each call. |
+| A log that never reaches a table | under 1% | Its memtable would have to outlast two flushes of the state. |
