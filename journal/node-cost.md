@@ -82,10 +82,10 @@ Shares are of one node's profile at about 4,000 requests/s on a busy host. None 
 
 ## What stands in the way
 
-**The goal of 150 µs is missed**, at 370. On 9 nodes of 8 cores the peak costs 414 µs ([where-the-time-goes.md](where-the-time-goes.md)).
+**The goal of 150 µs is missed**, at 370. [where-the-time-goes.md](where-the-time-goes.md) has the runs at full size.
 
 - **Cost is per message, and elastic.** At 4,000 requests/s, system calls were 20% of a node and the scheduler 12%. In one cluster, a node with these changes spent 6 points less on Pebble, the scrub
-  and collection than its peer, but only 2 points less in all: it ran more iterations of the Raft loop, and slept and woke more. Only fewer frames per request can cut that.
+  and collection than its peer, but only 2 points less in all: its Raft loop, mesh and scheduler took more, probably from smaller batches. Only fewer frames per request can cut that.
 - **Apply is flat.** It is 13% of a node, and no step under it exceeds 1.5%. It still runs on one thread per shard, so one busy directory is bounded by it.
 - **Inline data is rewritten by every compaction.** Flushes and compactions were 11% of a node at the peak before these changes.
 
