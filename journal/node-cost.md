@@ -80,6 +80,9 @@ Shares are of one node's profile at about 4,000 requests/s on a busy host. None 
 | A read counts as slow only if its thread slept, or it took 1 ms | On a busy host reads from memory took 60 µs and switched preloading on. That cost 2.7% in apply alone, to move 1.1% off the mutex. In the runs above, preloads fell from 754–3,431 to 4–13. |
 | A preloaded request resumes through the inbox | At the peak a dozen of them waited for one mutex at a time. |
 
+`scripts/cold-reads.sh` still causes about one preload per lookup. Its latency is **not timed on a quiet machine**. In one pair of concurrent runs on an overloaded host, the p99 of a cold read
+was 30, 25 and 45 ms against 17, 18 and 30 with an earlier build. Three concurrent runs of one build, with the earlier rule for slow reads, the earlier sublevels and neither, differed by less than their noise.
+
 ## What stands in the way
 
 **The goal of 150 µs is missed**, at 370. [where-the-time-goes.md](where-the-time-goes.md) has the runs at full size.
