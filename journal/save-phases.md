@@ -50,6 +50,22 @@ on the client's machine, at every step (inferred from that and the idle time). A
 | The `close` of a locked file waits only for the changes that preceded it | Session updates took 61 / 60 / 134 at p50, with one commit each. After its own commit, `close` waited for the saves that had begun meanwhile | 52.7 → 30 ms in virtual time, beside one later save |
 | A recall stores its session, and parked lock requests are retried only after an entry that can end their wait | They were 2.3% and 4% of the profiles of two nodes with a hot shard | Not timed by itself |
 
+**All changes of that day together,** including those of the nodes, in one run each on the same kind of machine. The runs did not alternate, and none had an error or a wrong answer.
+
+| | `8223177`, 480 s | `6062a6c`, 400 s | `3b1a3df`, 400 s, with a core moved from the nodes to the clients |
+|---|---|---|---|
+| Cores that the host took: in the first 40 s; overall | 0.48; 0.07 | 0.60; 0.19 | 0.78; 0.44 |
+| The first backlog lasted | 40 s | **130 s** | 45 s |
+| Save p99 of the whole run | 236 / 250 / 268 | **3,801 / 4,215 / 4,493** | 429 / 472 / 451 |
+| Save p99 of the median second, in the last 40 s | 75 / 72 / 116 | 57 / 56 / 97 | 57 / 57 / 96 |
+| Session update, p50 | 61 / 60 / 134 | 52 / 49 / 86 | 53 / 51 / 89 |
+| Nodes; daemons, µs per request | 447; 593 | 407; 595 | 399; 628 |
+| Mean length of a listing of the spool | 350 | 2,216 | 544 |
+
+The steady state is faster, and the whole run is slower. During the long backlog the clients had no idle core and the nodes two, and the slowest 1% spent 42 of 624 ms in `commit`.
+The daemons' cost after the backlog is unchanged, so the host's share probably decided its length (inferred; a regression of the start is not ruled out).
+Each consumer lists the whole spool, so a backlog adds work for the clients, and drains slowly.
+
 ## The daemon's CPU time
 
 Variants ran side by side in one `publisher` run, six to ten mounts each, on two cores of a busy host. Only ratios within a run count, and equal builds differ by 2%.
