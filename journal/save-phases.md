@@ -68,7 +68,7 @@ Each consumer lists the whole spool, so a backlog adds work for the clients, and
 
 ## The daemon's CPU time
 
-Variants ran side by side in one `publisher` run, six to ten mounts each, on two cores of a busy host. Only ratios within a run count, and equal builds differ by 2%.
+[`save-phases-variants.patch`](save-phases-variants.patch), on `56eeba16`, has the variants and their driver. They ran side by side in one `publisher` run, six to ten mounts each, on two cores of a busy host. Only ratios within a run count, and equal builds differ by 2%.
 
 | Variant | CPU time | Why it is not adopted |
 |---|---|---|
