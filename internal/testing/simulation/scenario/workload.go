@@ -139,13 +139,15 @@ func (caller *actor) runUntilStopped(target *clientMachine, changeProbability fl
 	}
 }
 
-// runOperation reports whether perform succeeded. It accepts only EINTR after the timeout, and EIO after a fault.
+// runOperation reports whether perform succeeded. It accepts only EINTR after the timeout, errUploadUnlinked, and EIO after a fault.
 func (caller *actor) runOperation(perform func(context.Context, *actor) error) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(caller.timeout, runTimeout))
 	defer cancel()
 	err := perform(ctx, caller)
 	if ctx.Err() != nil && errors.Is(err, syscall.EINTR) {
 		caller.run.outcome.Counts["interrupted read"]++
+	} else if errors.Is(err, errUploadUnlinked) {
+		caller.run.outcome.Counts["unlinked upload"]++
 	} else if err != nil {
 		caller.run.outcome.Counts["failed operation"]++
 		caller.run.trace("%s: an operation of %s failed: %v", caller.workload.name, caller.name, err)

@@ -23,9 +23,12 @@ import (
 // stalledUploadAge is the time after its open from which another actor interferes with an unpublished upload.
 const stalledUploadAge = 2 * time.Second
 
+// errUploadUnlinked ends an upload whose name another actor has begun to unlink. Contention alone can stall an upload, so it needs no fault.
+var errUploadUnlinked = errors.New("another actor has unlinked the upload")
+
 // uploadWorkload is the publish workload with plain creates, each in a directory of its own actor, so that replicas accept them.
 // An upload has two parts, and ignores the close of the first. It takes an absent name for a new upload.
-// If a fault has stalled one, another actor creates its name, creates and unlinks it, or removes its directory if that is empty.
+// If one has stalled, another actor creates its name, creates and unlinks it, or removes its directory if that is empty.
 type uploadWorkload struct {
 	filePath, directoryPrefix string
 	fileSize                  int
@@ -141,12 +144,12 @@ func (uploads *uploadWorkload) publishParts(ctx context.Context, caller *actor, 
 	}
 	// After that unlink, a local disk lacks the first part too.
 	if started.isUnlinking {
-		return syscall.EIO
+		return errUploadUnlinked
 	}
 	return caller.record(current, func() error {
 		err := caller.Rename(ctx, name, uploads.filePath)
 		if errors.Is(err, syscall.ENOENT) && started.isUnlinking {
-			return syscall.EIO
+			return errUploadUnlinked
 		}
 		return err
 	})
