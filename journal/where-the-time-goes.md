@@ -37,3 +37,5 @@ East's slowest 1% took 5.5 s in the daemon, of which 5.4 were those three reques
 session files. Its lookups took 5 ms in the first 30 s and over 1 s from the fourth minute on, while its neighbours' took 2 ms and its machine was 22% idle.
 A lock that is held for over 250 ms is claimed in the log, so the delay raised that shard's lock operations from 15 to 800 per second, which kept the delay up.
 The waiting session updates then took all 256 workers of each load process, so every other request of east waited too.
+
+**Next question.** Do 150 million files, real sizes and 3 GB/s hold together? A machine's tunnel carries about 200 MB/s, so that needs about 24 nodes per region.
