@@ -144,11 +144,12 @@ func (caller *actor) runOperation(perform func(context.Context, *actor) error) b
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(caller.timeout, runTimeout))
 	defer cancel()
 	err := perform(ctx, caller)
-	if ctx.Err() != nil && errors.Is(err, syscall.EINTR) {
+	switch {
+	case ctx.Err() != nil && errors.Is(err, syscall.EINTR):
 		caller.run.outcome.Counts["interrupted read"]++
-	} else if errors.Is(err, errUploadUnlinked) {
+	case errors.Is(err, errUploadUnlinked):
 		caller.run.outcome.Counts["unlinked upload"]++
-	} else if err != nil {
+	case err != nil:
 		caller.run.outcome.Counts["failed operation"]++
 		caller.run.trace("%s: an operation of %s failed: %v", caller.workload.name, caller.name, err)
 		if errno, _ := errors.AsType[syscall.Errno](err); errno != syscall.EIO || !caller.run.mayFail {
