@@ -342,6 +342,8 @@ Bugs:
 - [A CSI target is the volume or refuses writes](csi-standby.md)
 - [kivo cp, sync and rm](bulk-commands.md)
 - [Import](import.md)
+- [Extracting archives](extract.md)
+- [Directory watches](watches.md)
 - [What nginx, PHP-FPM and WordPress do in a cut-off region](web-servers.md)
 
 Bugs:
@@ -417,6 +419,8 @@ Bugs:
 - [Benchmark history](benchmark-history.md)
 - [Measurements up to the first builds of version 4](benchmark-archive.md)
 - [What a node does beside its requests](node-cost.md)
+- [Where a save's time goes](save-phases.md) (patches: [save-phases-variants](save-phases-variants.patch))
+- [Where the time goes at full size](where-the-time-goes.md) (patches: [where-the-time-goes-slices](where-the-time-goes-slices.patch))
 
 ## Testing and the code
 
