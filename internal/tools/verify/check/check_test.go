@@ -75,6 +75,10 @@ func newCreate(start, end float64, options ...option) *operation {
 	return newOperation(history.Create, start, end, append(options, withType(history.Regular))...)
 }
 
+func newPlaceholderRemoval(options ...option) *operation {
+	return newOperation(history.Stage, 100, 101, append(options, markAudit, withMethod(history.MethodRemovePlaceholder))...)
+}
+
 func newRemoval(start, end float64, options ...option) *operation {
 	return newOperation(history.Stage, start, end, append(options, withKey("."), withMethod(history.MethodRemove))...)
 }
@@ -324,6 +328,15 @@ func listPromiseCases() []promiseCase {
 		{"availability", "slow takeover", eastCut,
 			operations{newWrite(12, 45, 7, markWest)},
 			operations{newWrite(12, 40, 7, markWest), newWrite(12, 65, 8)}},
+		{"availability", "placeholder without a lost create", eastCut,
+			operations{newWrite(12, 13, 7), newRemoval(12, 13), newPlaceholderRemoval()},
+			operations{newWrite(12, 13, 7, markFailed), newRemoval(12, 13), newPlaceholderRemoval()}},
+		{"availability", "placeholder in a directory that was not removed", eastCut,
+			operations{newWrite(12, 13, 7, markFailed), newPlaceholderRemoval()},
+			operations{newWrite(12, 13, 7, markFailed), newRemoval(12, 13), newPlaceholderRemoval()}},
+		{"availability", "placeholder on another mount", eastCut,
+			operations{newWrite(12, 13, 7, markFailed), newRemoval(12, 13), newPlaceholderRemoval(markWest)},
+			operations{newWrite(12, 13, 7, markFailed), newRemoval(12, 13), newPlaceholderRemoval()}},
 		{"availability", "one slow step", nil,
 			operations{newWrite(1, 41, 7, withStepEnd(5))},
 			operations{newWrite(1, 41, 7, withStepEnd(20))}},

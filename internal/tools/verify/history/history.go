@@ -64,6 +64,8 @@ const (
 	MovedDirectoryCount = 6
 	// MethodRemove marks a Stage of the Removals workload that removes or replaces the directory Key.
 	MethodRemove = "remove"
+	// MethodRemovePlaceholder marks a Stage that unlinks Key, because its mount shows the placeholder of a lost create there.
+	MethodRemovePlaceholder = "remove-placeholder"
 	// MethodCloseSaved marks a Browse that closes a descriptor whose writes an fsync has saved.
 	MethodCloseSaved = "close"
 	// MethodPlainPrefix starts the method of a Create without O_EXCL, which opens an existing file. The rest names the call that ends it.
