@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -173,6 +174,8 @@ func TestCutOffMountFailsAndRecovers(t *testing.T) {
 		require.ErrorIs(t, err, unix.EIO)
 		require.ErrorIs(t, dirty.Close(), unix.EIO)
 
+		// The cluster ends the session after the mount does. Until then, a write that west's node holds can still commit.
+		waitUntil(t, "the session is fenced", func() bool { return !strings.Contains(cluster.Run("sessions"), "west-0") })
 		cluster.Fault(devcluster.Heal, "west")
 		waitUntil(t, "the mount has recovered", func() bool { return os.WriteFile(cluster.west+"/new", nil, 0o644) == nil })
 		for method, result := range file.startReads() {
