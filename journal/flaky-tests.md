@@ -38,3 +38,10 @@ A test in virtual time should change state between the product's ticks, or call 
 
 `make test-upgrade` can still hang, and did once on a host at a load of 500. Its dev cluster has the controller of `d137f2c`, whose `pause` waits until every thread of a daemon is stopped.
 A thread that reads a caller's page table cannot stop while that caller waits for the paused daemon. The current controller counts such a thread as stopped.
+
+Two tests failed once in a full run on a host with heavy steal:
+
+- `TestCutOffMountFailsAndRecovers` found a write whose `close` had failed. It healed the partition as soon as the mount's session had ended, which is before the cluster's does.
+  West's node could then still commit the write (inferred from the log's times), as a failed call allows. The test now waits until the session is fenced.
+- The audit of `kivo verify` met the placeholder of a lost create, and repeated its `EIO` until the deadline. It now unlinks it, as the manual says,
+  and the check of availability requires a failed save of that mount in a directory that was removed.

@@ -90,3 +90,14 @@ Replacing a mount costs about 0.1 s of CPU time, or 1.5% of the daemons' total. 
    - The lookup's response could carry a claim on the name and the first lease. The create would need no trip, and could share the write's log entry.
      But a claim without a proposal lets a dead mount block the name, the listing and the transfer of the directory's right. It needs a model first, and was not built.
 3. **The commit,** which is 5.7 ms above its round trip at the median, and 16 ms between p90 and p99. That includes the proxy that simulates the delay.
+
+## The start-up backlog is no regression
+
+Three alternating runs of `scripts/peak.py --warmup 12 --duration 45`, before and after the changes of this entry and of `node-cost.md`:
+
+| Build | Cores that the host took | Save p99, ms | Nodes' µs per request |
+|---|---|---|---|
+| `aa449dec` | 3.3; 0.4; 0.2 | 9,724 / 8,131 / 8,536; 76 / 72 / 117; 67 / 64 / 104 | 376; 414; 418 |
+| `e564a440` | 0.9; 0.0; 0.1 | 71 / 73 / 112; 58 / 57 / 96; 60 / 61 / 99 | 388; 398; 402 |
+
+The earlier build forms the backlog too when the host takes cores, and the later one formed none. With one more core for the clients, a run of `6062a6c` had a p99 of 429 / 472 / 451.
