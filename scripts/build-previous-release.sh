@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds the previous release from this repository's history, as the file OUTPUT.
 set -euo pipefail
-readonly commit=d137f2c1a4e6e97a9658c4d8bac4d8255da00e79
+readonly commit=272df0860009de6e3e1c570be87a921173fa4996
 output=$(realpath -m "${1:?usage: $0 OUTPUT}")
 cd "$(dirname "$0")/.."
 

@@ -18,10 +18,12 @@ const (
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 has the rules that docs/formats.md lists. Each rule is a method of ClusterVersion.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 has the rules that docs/formats.md lists. Each rule is a method of ClusterVersion.
+	ClusterVersion5 ClusterVersion = 5
 	// BaseClusterVersion is supported by every build with which this one communicates, so any entry may name it.
 	BaseClusterVersion = ClusterVersion3
 	// LatestClusterVersion is the highest version that this build can apply.
-	LatestClusterVersion = ClusterVersion4
+	LatestClusterVersion = ClusterVersion5
 )
 
 // HasActivation reports whether the control log stores the version that every shard has reached.
