@@ -9,8 +9,9 @@ import (
 
 // CommitBuffered returns when every change that was buffered before the call, in any file, is committed or lost.
 // The descriptors report a loss. It fails while the client refuses changes, as under a lost lock.
+// It waits for no call that is still in progress, so the holder of a recalled [LeasePin] may call it.
 func (inodes *InodeClient) CommitBuffered(ctx context.Context) error {
-	err := inodes.writes.CommitBefore(ctx, time.Now())
+	err := inodes.writes.CommitBuffered(ctx, time.Now())
 	if err == nil {
 		_, err = inodes.getWritableSession()
 	}

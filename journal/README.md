@@ -61,6 +61,7 @@ Bugs:
 
 - [Buffered creates](bug-buffered-creates.md)
 - [Change times](bug-change-times.md)
+- [The return of a lease waited for a right or a grant](bug-lease-return-waits-for-grant.md)
 - [A copy published an incomplete file after a rename that left no record](bug-copy-after-unrecorded-rename.md)
 - [PHP copied an incomplete `tempnam` file between bind mounts](bug-copy-of-reopened-temporary-file.md)
 - [A directory's copy published an incomplete file beside a lost lock](bug-directory-copy-beside-lost-lock.md)

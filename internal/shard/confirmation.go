@@ -74,6 +74,7 @@ func (replica *Replica) sendDueProgress(now time.Time) {
 }
 
 func (replica *Replica) getProgress() *metapb.Progress {
+	writeBlockedIndexes, leaseBlockedIndexes := replica.getWriteBlockedIndexes()
 	return &metapb.Progress{
 		Shard:          uint32(replica.id),
 		Region:         uint32(replica.Region),
@@ -84,7 +85,8 @@ func (replica *Replica) getProgress() *metapb.Progress {
 		BarrierIndex:   replica.readBarriers.last.index,
 		BlockedIndexes: replica.subleases.GetBlockedIndexes(),
 
-		WriteBlockedIndexes: replica.getWriteBlockedIndexes(),
+		WriteBlockedIndexes: writeBlockedIndexes,
+		LeaseBlockedIndexes: leaseBlockedIndexes,
 		DefersFailback:      replica.progress.defersFailback,
 	}
 }

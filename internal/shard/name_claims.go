@@ -86,7 +86,7 @@ func (replica *Replica) requireNameRight(current *call, right *nameRight, now ti
 			current.isOrdered = current.isOrdered || isOrdered
 			replica.queueOperation(current, now)
 		}, now)
-	case slices.ContainsFunc(right.condition, func(requirement lease.Requirement) bool { return !replica.isTransferConfirmed(requirement) }):
+	case slices.ContainsFunc(right.condition, func(requirement lease.Requirement) bool { return !replica.isNameTransferConfirmed(requirement) }):
 		replica.parkForNameRight(current)
 	default:
 		return true

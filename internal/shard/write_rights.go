@@ -15,7 +15,7 @@ import (
 // rightState follows the write rights as they move between regions.
 //
 // A transfer is confirmed apart from changes of keys. Only grants wait for it, so the commits that a recall starts
-// never wait for the recall, and neither do readers.
+// never wait for the recall, and neither do readers. The right to add names waits for no lease; see "The order of waits" in docs/design/write-leases.md.
 type rightState struct {
 	// tracker holds the transfers that are not confirmed yet.
 	tracker *lease.Tracker
@@ -164,12 +164,21 @@ func (replica *Replica) isCovered(held *lease.WriteLease) bool {
 
 // isTransferConfirmed reports whether requirement is met for a grant. The queues of leases replace this region's own confirmation.
 func (replica *Replica) isTransferConfirmed(requirement lease.Requirement) bool {
+	return replica.hasConfirmation(requirement, lease.Requirement.IsWriteMetBy)
+}
+
+// isNameTransferConfirmed reports whether requirement is met for an operation that needs the right to add names.
+func (replica *Replica) isNameTransferConfirmed(requirement lease.Requirement) bool {
+	return replica.hasConfirmation(requirement, lease.Requirement.IsNameMetBy)
+}
+
+func (replica *Replica) hasConfirmation(requirement lease.Requirement, isMetBy func(lease.Requirement, *metapb.Progress) bool) bool {
 	if replica.state == nil {
 		return false
 	}
 	regionLease, progress := replica.state.Regions.Get(requirement.Region), replica.progress.peers.reports[requirement.Region]
 	return requirement.Region == replica.Region || !regionLease.IsActive ||
-		progress.GetGeneration() == regionLease.Generation && requirement.IsWriteMetBy(progress)
+		progress.GetGeneration() == regionLease.Generation && isMetBy(requirement, progress)
 }
 
 // observeUnblockedTransfers makes a report due if this region has just confirmed a transfer.
@@ -184,14 +193,18 @@ func (replica *Replica) observeUnblockedTransfers() {
 	}
 }
 
-// getWriteBlockedIndexes returns the entries whose transfers this region has not confirmed, in ascending order.
-func (replica *Replica) getWriteBlockedIndexes() []uint64 {
-	indexes := slices.AppendSeq(replica.writeLeases.GetBlockedIndexes(), replica.claims.listBlockedIndexes())
+// getWriteBlockedIndexes returns the entries whose transfers this region has not confirmed, and those of them that
+// wait only for leases of files. Both are in ascending order.
+func (replica *Replica) getWriteBlockedIndexes() (indexes, leaseIndexes []uint64) {
+	indexes = slices.Collect(replica.claims.listBlockedIndexes())
 	for _, entry := range replica.rights.withoutBarrier {
 		indexes = append(indexes, entry.index)
 	}
 	slices.Sort(indexes)
-	return indexes
+	leaseIndexes = lease.SubtractIndexes(replica.writeLeases.GetBlockedIndexes(), indexes)
+	indexes = append(indexes, leaseIndexes...)
+	slices.Sort(indexes)
+	return indexes, leaseIndexes
 }
 
 func (replica *Replica) pruneRights() {

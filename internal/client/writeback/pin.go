@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/kivane/kivo/internal/client/commitqueue"
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -24,7 +26,7 @@ const (
 	fenceRetryInterval = 100 * time.Millisecond
 	// maxFencedAttemptCount bounds the submissions of a buffered commit that the shard refuses for its expired lease.
 	maxFencedAttemptCount = 3
-	// pinRecallTimeout bounds the wait for a lease between them. That lease can wait for a later commit of the same file.
+	// pinRecallTimeout bounds the wait for a lease between them. The holder of a pin on another file may wait for the commit meanwhile.
 	pinRecallTimeout = 2 * volume.LeaseTerm
 )
 
@@ -173,23 +175,51 @@ func (table *Table) RemoveFences(ctx context.Context) {
 
 // recallPinsLocked takes a new lease for fenced, which recalls other clients' pins and so removes their fences. fenced keeps the token
 // of its own lease. So its next submission applies if those clients have only read their pages, and fails if they have changed any.
+//
+// A grant can wait for each lease that a commit of the file holds, and that lease waits for fenced. So fenced waits for a grant
+// only while no commit has an unexpired later lease, which has recalled the pins already.
 func (file *File) recallPinsLocked(fenced *commit) {
+	if slices.ContainsFunc(file.queue.Commits(), func(other *commit) bool { return other.hasRecalledPins(fenced) }) {
+		fenced.EndPinRecall()
+		return
+	}
+	fenced.releaseRecallLease()
 	mode := writelease.ModeExclusive
 	if fenced.isAppendOnly() {
 		mode = writelease.ModeAppend
 	}
+	ctx, cancel := context.WithTimeout(fenced.session.Context(), pinRecallTimeout)
+	fenced.cancelPinRecall = cancel
 	file.table.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(fenced.session.Context(), pinRecallTimeout)
 		defer cancel()
 		// Without a lease, the next submission still gets the shard's decision.
-		lease, err := file.table.AcquireLease(ctx, file.id, mode)
-		if err == nil {
-			defer lease.Release()
-		}
+		lease, _ := file.table.AcquireLease(ctx, file.id, mode)
 		file.mu.Lock()
+		defer file.mu.Unlock()
+		if fenced.recallLease = lease; fenced.State() == commitqueue.Finished {
+			fenced.releaseRecallLease()
+		}
 		fenced.EndPinRecall()
 		file.advanceLocked()
-		file.mu.Unlock()
-		_ = fenced.waitForEnd(ctx) // The lease keeps new pins out meanwhile.
 	})
+}
+
+// hasRecalledPins reports whether the commit has an unexpired lease other than that of fenced. Each mode excludes other clients' pins.
+func (owner *commit) hasRecalledPins(fenced *commit) bool {
+	lease := cmp.Or(owner.recallLease, owner.lease)
+	return lease != nil && lease != fenced.lease && !lease.IsExpired()
+}
+
+func (owner *commit) releaseRecallLease() {
+	if owner.recallLease != nil {
+		owner.recallLease.Release()
+		owner.recallLease = nil
+	}
+}
+
+// endPinRecallLocked ends the wait of the first commit for a grant if added, which is new, has recalled the pins.
+func (file *File) endPinRecallLocked(added *commit) {
+	if first := file.getFirstLocked(); first.State() == commitqueue.RecallingPins && added.hasRecalledPins(first) {
+		first.cancelPinRecall()
+	}
 }

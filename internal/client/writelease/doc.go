@@ -12,7 +12,7 @@
 // The write-back of a mapped page would undo a change that committed after the page was filled. So the first pin of a lease commits a
 // fence to the inode, which refuses the changes of earlier leases. That takes a round trip, except for a file that was created under
 // the lease. The fence is removed when the lease ends. A mount whose buffered changes are refused takes a new lease, which recalls the
-// pin, and sends them again with their old token, up to three times in all.
+// pin, and sends them again with their old token, up to three times in all. It keeps that lease until the commit ends.
 //
 // # Cost
 //

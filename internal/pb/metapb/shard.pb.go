@@ -1376,8 +1376,10 @@ type Progress struct {
 	DefersFailback bool `protobuf:"varint,10,opt,name=defers_failback,json=defersFailback,proto3" json:"defers_failback,omitempty"`
 	// Writes whose irrevocable confirmation is on its way to the log.
 	IrrevocableWrites *WriteList `protobuf:"bytes,15,opt,name=irrevocable_writes,json=irrevocableWrites,proto3" json:"irrevocable_writes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The elements of write_blocked_indexes that wait only for leases of files, in ascending order. Rights to add names do not wait for them.
+	LeaseBlockedIndexes []uint64 `protobuf:"varint,16,rep,packed,name=lease_blocked_indexes,json=leaseBlockedIndexes,proto3" json:"lease_blocked_indexes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1483,6 +1485,13 @@ func (x *Progress) GetDefersFailback() bool {
 func (x *Progress) GetIrrevocableWrites() *WriteList {
 	if x != nil {
 		return x.IrrevocableWrites
+	}
+	return nil
+}
+
+func (x *Progress) GetLeaseBlockedIndexes() []uint64 {
+	if x != nil {
+		return x.LeaseBlockedIndexes
 	}
 	return nil
 }
@@ -2880,7 +2889,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12last_renewal_index\x18\x04 \x01(\x04R\x10lastRenewalIndex\x12!\n" +
 	"\facting_owner\x18\x05 \x01(\rR\vactingOwner\x122\n" +
-	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xb2\x03\n" +
+	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xe6\x03\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1e\n" +
@@ -2895,7 +2904,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\x12'\n" +
 	"\x0fdefers_failback\x18\n" +
 	" \x01(\bR\x0edefersFailback\x12C\n" +
-	"\x12irrevocable_writes\x18\x0f \x01(\v2\x14.kivo.meta.WriteListR\x11irrevocableWritesJ\x04\b\x0e\x10\x0f\"E\n" +
+	"\x12irrevocable_writes\x18\x0f \x01(\v2\x14.kivo.meta.WriteListR\x11irrevocableWrites\x122\n" +
+	"\x15lease_blocked_indexes\x18\x10 \x03(\x04R\x13leaseBlockedIndexesJ\x04\b\x0e\x10\x0f\"E\n" +
 	"\tWriteList\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xec\x01\n" +

@@ -24,7 +24,26 @@ func (requirement Requirement) IsMetBy(progress *metapb.Progress) bool {
 
 // IsWriteMetBy reports whether a replica with this progress has no write lease left whose right the entry ended.
 func (requirement Requirement) IsWriteMetBy(progress *metapb.Progress) bool {
-	blocked := progress.GetWriteBlockedIndexes()
+	return requirement.isTransferMetDespite(progress, progress.GetWriteBlockedIndexes())
+}
+
+// IsNameMetBy reports whether a replica with this progress has no proposal left that relies on a right to add names which the entry ended.
+// It ignores the leases of files, because the return of one may wait for an operation that needs such a right.
+func (requirement Requirement) IsNameMetBy(progress *metapb.Progress) bool {
+	return requirement.isTransferMetDespite(progress, SubtractIndexes(progress.GetWriteBlockedIndexes(), progress.GetLeaseBlockedIndexes()))
+}
+
+// SubtractIndexes returns the elements of indexes that are not in excluded, which must be in ascending order.
+func SubtractIndexes(indexes, excluded []uint64) (remaining []uint64) {
+	for _, index := range indexes {
+		if _, isExcluded := slices.BinarySearch(excluded, index); !isExcluded {
+			remaining = append(remaining, index)
+		}
+	}
+	return remaining
+}
+
+func (requirement Requirement) isTransferMetDespite(progress *metapb.Progress, blocked []uint64) bool {
 	return (len(blocked) == 0 || blocked[0] != AllIndexes) && requirement.isMetDespite(progress, blocked)
 }
 
