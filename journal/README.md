@@ -121,6 +121,8 @@ Bugs:
 - [Ending sessions and changing replicas](sessions-and-routing.md)
 - [When a shard leaves its replica, and where it goes](failover-routing.md)
 - [What programs saw of a failover](invisible-failover.md)
+- [A rename that had failed replaced a later save](bug-failed-rename-replaces-later-save.md)
+- [A dead daemon's change applied after its call had failed](bug-dead-daemons-change-applies-late.md)
 
 Bugs:
 
@@ -386,6 +388,7 @@ Bugs:
 
 Bugs:
 
+- [A delayed administrative request undid a later one](bug-late-administrative-request.md)
 - [A crashing node raised no alert](bug-crashing-node-raises-no-alert.md)
 - [No alert for an early failed close](bug-early-failed-close.md)
 - [`kivo fsck` reported lost chunks after a node was added](bug-fsck-outdated-map.md)

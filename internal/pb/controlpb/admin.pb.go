@@ -22,6 +22,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StartIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartIndexRequest) Reset() {
+	*x = StartIndexRequest{}
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartIndexRequest) ProtoMessage() {}
+
+func (x *StartIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartIndexRequest.ProtoReflect.Descriptor instead.
+func (*StartIndexRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{0}
+}
+
+type StartIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartIndex) Reset() {
+	*x = StartIndex{}
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartIndex) ProtoMessage() {}
+
+func (x *StartIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartIndex.ProtoReflect.Descriptor instead.
+func (*StartIndex) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StartIndex) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type ListSessionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -30,7 +110,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[0]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +122,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[0]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +135,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{0}
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{2}
 }
 
 // ListSessionsResponse is linearizable. A session up to last_session that it
@@ -72,7 +152,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[1]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -84,7 +164,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[1]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -97,7 +177,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*SessionStatus {
@@ -136,7 +216,7 @@ type SessionStatus struct {
 
 func (x *SessionStatus) Reset() {
 	*x = SessionStatus{}
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[2]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +228,7 @@ func (x *SessionStatus) String() string {
 func (*SessionStatus) ProtoMessage() {}
 
 func (x *SessionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[2]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +241,7 @@ func (x *SessionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionStatus.ProtoReflect.Descriptor instead.
 func (*SessionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SessionStatus) GetRecord() *SessionRecord {
@@ -201,7 +281,7 @@ type EvictSessionRequest struct {
 
 func (x *EvictSessionRequest) Reset() {
 	*x = EvictSessionRequest{}
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[3]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +293,7 @@ func (x *EvictSessionRequest) String() string {
 func (*EvictSessionRequest) ProtoMessage() {}
 
 func (x *EvictSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[3]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +306,7 @@ func (x *EvictSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictSessionRequest.ProtoReflect.Descriptor instead.
 func (*EvictSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EvictSessionRequest) GetSession() uint64 {
@@ -244,7 +324,7 @@ type EvictSessionResponse struct {
 
 func (x *EvictSessionResponse) Reset() {
 	*x = EvictSessionResponse{}
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +336,7 @@ func (x *EvictSessionResponse) String() string {
 func (*EvictSessionResponse) ProtoMessage() {}
 
 func (x *EvictSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +349,7 @@ func (x *EvictSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictSessionResponse.ProtoReflect.Descriptor instead.
 func (*EvictSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type ListLocksRequest struct {
@@ -280,7 +360,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +372,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +385,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type ListLocksResponse struct {
@@ -318,7 +398,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +410,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +423,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListLocksResponse) GetLocks() []*metapb.InodeLocks {
@@ -368,7 +448,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +460,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +473,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type FinalizeResponse struct {
@@ -407,7 +487,7 @@ type FinalizeResponse struct {
 
 func (x *FinalizeResponse) Reset() {
 	*x = FinalizeResponse{}
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +499,7 @@ func (x *FinalizeResponse) String() string {
 func (*FinalizeResponse) ProtoMessage() {}
 
 func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +512,7 @@ func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_controlpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FinalizeResponse) GetVersion() uint32 {
@@ -453,7 +533,11 @@ var File_internal_pb_controlpb_admin_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"!internal/pb/controlpb/admin.proto\x12\fkivo.control\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a\x1dinternal/pb/metapb/lock.proto\"\x15\n" +
+	"!internal/pb/controlpb/admin.proto\x12\fkivo.control\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a\x1dinternal/pb/metapb/lock.proto\"\x13\n" +
+	"\x11StartIndexRequest\"\"\n" +
+	"\n" +
+	"StartIndex\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x15\n" +
 	"\x13ListSessionsRequest\"\x9c\x01\n" +
 	"\x14ListSessionsResponse\x127\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1b.kivo.control.SessionStatusR\bsessions\x12!\n" +
@@ -474,12 +558,13 @@ const file_internal_pb_controlpb_admin_proto_rawDesc = "" +
 	"\x0fFinalizeRequest\"I\n" +
 	"\x10FinalizeResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1b\n" +
-	"\twas_final\x18\x02 \x01(\bR\bwasFinal2\xdc\x02\n" +
+	"\twas_final\x18\x02 \x01(\bR\bwasFinal2\xa8\x03\n" +
 	"\fSessionAdmin\x12U\n" +
 	"\fListSessions\x12!.kivo.control.ListSessionsRequest\x1a\".kivo.control.ListSessionsResponse\x12U\n" +
 	"\fEvictSession\x12!.kivo.control.EvictSessionRequest\x1a\".kivo.control.EvictSessionResponse\x12L\n" +
 	"\tListLocks\x12\x1e.kivo.control.ListLocksRequest\x1a\x1f.kivo.control.ListLocksResponse\x12P\n" +
-	"\x0fFinalizeUpgrade\x12\x1d.kivo.control.FinalizeRequest\x1a\x1e.kivo.control.FinalizeResponseB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
+	"\x0fFinalizeUpgrade\x12\x1d.kivo.control.FinalizeRequest\x1a\x1e.kivo.control.FinalizeResponse\x12J\n" +
+	"\rGetStartIndex\x12\x1f.kivo.control.StartIndexRequest\x1a\x18.kivo.control.StartIndexB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
 
 var (
 	file_internal_pb_controlpb_admin_proto_rawDescOnce sync.Once
@@ -493,38 +578,42 @@ func file_internal_pb_controlpb_admin_proto_rawDescGZIP() []byte {
 	return file_internal_pb_controlpb_admin_proto_rawDescData
 }
 
-var file_internal_pb_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_pb_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_pb_controlpb_admin_proto_goTypes = []any{
-	(*ListSessionsRequest)(nil),  // 0: kivo.control.ListSessionsRequest
-	(*ListSessionsResponse)(nil), // 1: kivo.control.ListSessionsResponse
-	(*SessionStatus)(nil),        // 2: kivo.control.SessionStatus
-	(*EvictSessionRequest)(nil),  // 3: kivo.control.EvictSessionRequest
-	(*EvictSessionResponse)(nil), // 4: kivo.control.EvictSessionResponse
-	(*ListLocksRequest)(nil),     // 5: kivo.control.ListLocksRequest
-	(*ListLocksResponse)(nil),    // 6: kivo.control.ListLocksResponse
-	(*FinalizeRequest)(nil),      // 7: kivo.control.FinalizeRequest
-	(*FinalizeResponse)(nil),     // 8: kivo.control.FinalizeResponse
-	(*SessionRecord)(nil),        // 9: kivo.control.SessionRecord
-	(*ClientBuild)(nil),          // 10: kivo.control.ClientBuild
-	(*ClientLoad)(nil),           // 11: kivo.control.ClientLoad
-	(*metapb.InodeLocks)(nil),    // 12: kivo.meta.InodeLocks
+	(*StartIndexRequest)(nil),    // 0: kivo.control.StartIndexRequest
+	(*StartIndex)(nil),           // 1: kivo.control.StartIndex
+	(*ListSessionsRequest)(nil),  // 2: kivo.control.ListSessionsRequest
+	(*ListSessionsResponse)(nil), // 3: kivo.control.ListSessionsResponse
+	(*SessionStatus)(nil),        // 4: kivo.control.SessionStatus
+	(*EvictSessionRequest)(nil),  // 5: kivo.control.EvictSessionRequest
+	(*EvictSessionResponse)(nil), // 6: kivo.control.EvictSessionResponse
+	(*ListLocksRequest)(nil),     // 7: kivo.control.ListLocksRequest
+	(*ListLocksResponse)(nil),    // 8: kivo.control.ListLocksResponse
+	(*FinalizeRequest)(nil),      // 9: kivo.control.FinalizeRequest
+	(*FinalizeResponse)(nil),     // 10: kivo.control.FinalizeResponse
+	(*SessionRecord)(nil),        // 11: kivo.control.SessionRecord
+	(*ClientBuild)(nil),          // 12: kivo.control.ClientBuild
+	(*ClientLoad)(nil),           // 13: kivo.control.ClientLoad
+	(*metapb.InodeLocks)(nil),    // 14: kivo.meta.InodeLocks
 }
 var file_internal_pb_controlpb_admin_proto_depIdxs = []int32{
-	2,  // 0: kivo.control.ListSessionsResponse.sessions:type_name -> kivo.control.SessionStatus
-	9,  // 1: kivo.control.SessionStatus.record:type_name -> kivo.control.SessionRecord
-	10, // 2: kivo.control.SessionStatus.build:type_name -> kivo.control.ClientBuild
-	11, // 3: kivo.control.SessionStatus.load:type_name -> kivo.control.ClientLoad
-	12, // 4: kivo.control.ListLocksResponse.locks:type_name -> kivo.meta.InodeLocks
-	0,  // 5: kivo.control.SessionAdmin.ListSessions:input_type -> kivo.control.ListSessionsRequest
-	3,  // 6: kivo.control.SessionAdmin.EvictSession:input_type -> kivo.control.EvictSessionRequest
-	5,  // 7: kivo.control.SessionAdmin.ListLocks:input_type -> kivo.control.ListLocksRequest
-	7,  // 8: kivo.control.SessionAdmin.FinalizeUpgrade:input_type -> kivo.control.FinalizeRequest
-	1,  // 9: kivo.control.SessionAdmin.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	4,  // 10: kivo.control.SessionAdmin.EvictSession:output_type -> kivo.control.EvictSessionResponse
-	6,  // 11: kivo.control.SessionAdmin.ListLocks:output_type -> kivo.control.ListLocksResponse
-	8,  // 12: kivo.control.SessionAdmin.FinalizeUpgrade:output_type -> kivo.control.FinalizeResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
+	4,  // 0: kivo.control.ListSessionsResponse.sessions:type_name -> kivo.control.SessionStatus
+	11, // 1: kivo.control.SessionStatus.record:type_name -> kivo.control.SessionRecord
+	12, // 2: kivo.control.SessionStatus.build:type_name -> kivo.control.ClientBuild
+	13, // 3: kivo.control.SessionStatus.load:type_name -> kivo.control.ClientLoad
+	14, // 4: kivo.control.ListLocksResponse.locks:type_name -> kivo.meta.InodeLocks
+	2,  // 5: kivo.control.SessionAdmin.ListSessions:input_type -> kivo.control.ListSessionsRequest
+	5,  // 6: kivo.control.SessionAdmin.EvictSession:input_type -> kivo.control.EvictSessionRequest
+	7,  // 7: kivo.control.SessionAdmin.ListLocks:input_type -> kivo.control.ListLocksRequest
+	9,  // 8: kivo.control.SessionAdmin.FinalizeUpgrade:input_type -> kivo.control.FinalizeRequest
+	0,  // 9: kivo.control.SessionAdmin.GetStartIndex:input_type -> kivo.control.StartIndexRequest
+	3,  // 10: kivo.control.SessionAdmin.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	6,  // 11: kivo.control.SessionAdmin.EvictSession:output_type -> kivo.control.EvictSessionResponse
+	8,  // 12: kivo.control.SessionAdmin.ListLocks:output_type -> kivo.control.ListLocksResponse
+	10, // 13: kivo.control.SessionAdmin.FinalizeUpgrade:output_type -> kivo.control.FinalizeResponse
+	1,  // 14: kivo.control.SessionAdmin.GetStartIndex:output_type -> kivo.control.StartIndex
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -543,7 +632,7 @@ func file_internal_pb_controlpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_admin_proto_rawDesc), len(file_internal_pb_controlpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	SessionAdmin_EvictSession_FullMethodName    = "/kivo.control.SessionAdmin/EvictSession"
 	SessionAdmin_ListLocks_FullMethodName       = "/kivo.control.SessionAdmin/ListLocks"
 	SessionAdmin_FinalizeUpgrade_FullMethodName = "/kivo.control.SessionAdmin/FinalizeUpgrade"
+	SessionAdmin_GetStartIndex_FullMethodName   = "/kivo.control.SessionAdmin/GetStartIndex"
 )
 
 // SessionAdminClient is the client API for SessionAdmin service.
@@ -38,6 +39,8 @@ type SessionAdminClient interface {
 	// Raises the control log to the latest cluster version of any node. Fails with FAILED_PRECONDITION, and changes
 	// nothing, unless every node answers and supports that version. Shards, nodes and clients follow by themselves.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*FinalizeResponse, error)
+	// Commits an empty command. See package commandorder.
+	GetStartIndex(ctx context.Context, in *StartIndexRequest, opts ...grpc.CallOption) (*StartIndex, error)
 }
 
 type sessionAdminClient struct {
@@ -88,6 +91,16 @@ func (c *sessionAdminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeRe
 	return out, nil
 }
 
+func (c *sessionAdminClient) GetStartIndex(ctx context.Context, in *StartIndexRequest, opts ...grpc.CallOption) (*StartIndex, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StartIndex)
+	err := c.cc.Invoke(ctx, SessionAdmin_GetStartIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SessionAdminServer is the server API for SessionAdmin service.
 // All implementations must embed UnimplementedSessionAdminServer
 // for forward compatibility.
@@ -101,6 +114,8 @@ type SessionAdminServer interface {
 	// Raises the control log to the latest cluster version of any node. Fails with FAILED_PRECONDITION, and changes
 	// nothing, unless every node answers and supports that version. Shards, nodes and clients follow by themselves.
 	FinalizeUpgrade(context.Context, *FinalizeRequest) (*FinalizeResponse, error)
+	// Commits an empty command. See package commandorder.
+	GetStartIndex(context.Context, *StartIndexRequest) (*StartIndex, error)
 	mustEmbedUnimplementedSessionAdminServer()
 }
 
@@ -122,6 +137,9 @@ func (UnimplementedSessionAdminServer) ListLocks(context.Context, *ListLocksRequ
 }
 func (UnimplementedSessionAdminServer) FinalizeUpgrade(context.Context, *FinalizeRequest) (*FinalizeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
+}
+func (UnimplementedSessionAdminServer) GetStartIndex(context.Context, *StartIndexRequest) (*StartIndex, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStartIndex not implemented")
 }
 func (UnimplementedSessionAdminServer) mustEmbedUnimplementedSessionAdminServer() {}
 func (UnimplementedSessionAdminServer) testEmbeddedByValue()                      {}
@@ -216,6 +234,24 @@ func _SessionAdmin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _SessionAdmin_GetStartIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SessionAdminServer).GetStartIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SessionAdmin_GetStartIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SessionAdminServer).GetStartIndex(ctx, req.(*StartIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // SessionAdmin_ServiceDesc is the grpc.ServiceDesc for SessionAdmin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -238,6 +274,10 @@ var SessionAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinalizeUpgrade",
 			Handler:    _SessionAdmin_FinalizeUpgrade_Handler,
+		},
+		{
+			MethodName: "GetStartIndex",
+			Handler:    _SessionAdmin_GetStartIndex_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -34,6 +34,7 @@ const (
 	Outcome_OUTCOME_VERSION_CONFLICT  Outcome = 4
 	Outcome_OUTCOME_HISTORY_DISCARDED Outcome = 5
 	Outcome_OUTCOME_REFUSED           Outcome = 6
+	Outcome_OUTCOME_SUPERSEDED        Outcome = 7
 )
 
 // Enum value maps for Outcome.
@@ -46,6 +47,7 @@ var (
 		4: "OUTCOME_VERSION_CONFLICT",
 		5: "OUTCOME_HISTORY_DISCARDED",
 		6: "OUTCOME_REFUSED",
+		7: "OUTCOME_SUPERSEDED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_DONE":              0,
@@ -55,6 +57,7 @@ var (
 		"OUTCOME_VERSION_CONFLICT":  4,
 		"OUTCOME_HISTORY_DISCARDED": 5,
 		"OUTCOME_REFUSED":           6,
+		"OUTCOME_SUPERSEDED":        7,
 	}
 )
 
@@ -147,6 +150,8 @@ type Command struct {
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Random. The first command of a Raft term that has one starts an epoch with this ID.
 	EpochId uint64 `protobuf:"fixed64,14,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	// Unless 0: the command is refused if its element of ControlState.last_start_indexes is higher. Since cluster version 5.
+	StartIndex uint64 `protobuf:"varint,16,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_InitializeTokenKey
@@ -211,6 +216,13 @@ func (x *Command) GetClusterVersion() uint32 {
 func (x *Command) GetEpochId() uint64 {
 	if x != nil {
 		return x.EpochId
+	}
+	return 0
+}
+
+func (x *Command) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
 	}
 	return 0
 }
@@ -1049,8 +1061,10 @@ type ControlState struct {
 	Epoch *Epoch `protobuf:"bytes,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The cluster version that every shard has too, or 0 below version 4.
 	ActiveVersion uint32 `protobuf:"varint,10,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Empty, or the highest Command.start_index that has applied. The changes of a snapshot use element 1 + CRC-32(name) % 31, and all others element 0.
+	LastStartIndexes []uint64 `protobuf:"varint,11,rep,packed,name=last_start_indexes,json=lastStartIndexes,proto3" json:"last_start_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -1151,6 +1165,13 @@ func (x *ControlState) GetActiveVersion() uint32 {
 		return x.ActiveVersion
 	}
 	return 0
+}
+
+func (x *ControlState) GetLastStartIndexes() []uint64 {
+	if x != nil {
+		return x.LastStartIndexes
+	}
+	return nil
 }
 
 type SessionRecord struct {
@@ -1279,10 +1300,12 @@ var File_internal_pb_controlpb_log_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a\"internal/pb/controlpb/access.proto\x1a#internal/pb/controlpb/control.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\x99\a\n" +
+	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a\"internal/pb/controlpb/access.proto\x1a#internal/pb/controlpb/control.proto\x1a$internal/pb/controlpb/snapshot.proto\x1a!internal/pb/metapb/metadata.proto\"\xba\a\n" +
 	"\aCommand\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12\x19\n" +
-	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x122\n" +
+	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x12\x1f\n" +
+	"\vstart_index\x18\x10 \x01(\x04R\n" +
+	"startIndex\x122\n" +
 	"\x14initialize_token_key\x18\x01 \x01(\fH\x00R\x12initializeTokenKey\x12/\n" +
 	"\x04open\x18\x02 \x01(\v2\x19.kivo.control.OpenCommandH\x00R\x04open\x12%\n" +
 	"\rclose_session\x18\x03 \x01(\x04H\x00R\fcloseSession\x12%\n" +
@@ -1349,7 +1372,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\"6\n" +
 	"\aHistory\x12+\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x13.kivo.control.EpochR\x06epochs\"\xab\x03\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x13.kivo.control.EpochR\x06epochs\"\xd9\x03\n" +
 	"\fControlState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12!\n" +
@@ -1362,7 +1385,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x11departed_sessions\x18\b \x03(\x04R\x10departedSessions\x12)\n" +
 	"\x05epoch\x18\t \x01(\v2\x13.kivo.control.EpochR\x05epoch\x12%\n" +
 	"\x0eactive_version\x18\n" +
-	" \x01(\rR\ractiveVersion\"\xe2\x01\n" +
+	" \x01(\rR\ractiveVersion\x12,\n" +
+	"\x12last_start_indexes\x18\v \x03(\x04R\x10lastStartIndexes\"\xe2\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.kivo.control.SessionStateR\x05state\x123\n" +
@@ -1370,7 +1394,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x11first_inode_range\x18\x04 \x01(\rR\x0ffirstInodeRange\x12.\n" +
 	"\x13retired_move_ticket\x18\x05 \x01(\x04R\x11retiredMoveTicket\"*\n" +
 	"\fRenewCommand\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x04R\bsessions*\xb8\x01\n" +
+	"\bsessions\x18\x01 \x03(\x04R\bsessions*\xd0\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_PENDING\x10\x01\x12\x19\n" +
@@ -1378,7 +1402,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x15OUTCOME_LIMIT_REACHED\x10\x03\x12\x1c\n" +
 	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x1d\n" +
 	"\x19OUTCOME_HISTORY_DISCARDED\x10\x05\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x06*v\n" +
+	"\x0fOUTCOME_REFUSED\x10\x06\x12\x16\n" +
+	"\x12OUTCOME_SUPERSEDED\x10\a*v\n" +
 	"\fSessionState\x12\x16\n" +
 	"\x12SESSION_STATE_LIVE\x10\x00\x12\x19\n" +
 	"\x15SESSION_STATE_EVICTED\x10\x01\x12\x19\n" +

@@ -129,7 +129,9 @@ type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Random, not 0, and equal in the retries of a request. It becomes the nonce of the snapshot's ID.
-	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Set between nodes, for Command.start_index.
+	StartIndex    uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *CreateSnapshotRequest) GetName() string {
 func (x *CreateSnapshotRequest) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *CreateSnapshotRequest) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
 	}
 	return 0
 }
@@ -688,10 +697,12 @@ const file_internal_pb_controlpb_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"$internal/pb/controlpb/snapshot.proto\x12\fkivo.control\x1a!internal/pb/metapb/snapshot.proto\"N\n" +
 	"\x14ListSnapshotsRequest\x126\n" +
-	"\x17includes_retained_sizes\x18\x01 \x01(\bR\x15includesRetainedSizes\"A\n" +
+	"\x17includes_retained_sizes\x18\x01 \x01(\bR\x15includesRetainedSizes\"b\n" +
 	"\x15CreateSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"u\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1f\n" +
+	"\vstart_index\x18\x03 \x01(\x04R\n" +
+	"startIndex\"u\n" +
 	"\x0fSnapshotAttempt\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.kivo.control.SnapshotRecordR\x06record\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +

@@ -45,6 +45,7 @@ func (m *CreateSnapshotRequest) CloneVT() *CreateSnapshotRequest {
 	r := new(CreateSnapshotRequest)
 	r.Name = m.Name
 	r.Nonce = m.Nonce
+	r.StartIndex = m.StartIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -302,6 +303,11 @@ func (m *CreateSnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartIndex))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Nonce != 0 {
 		i -= 8
@@ -803,6 +809,9 @@ func (m *CreateSnapshotRequest) SizeVT() (n int) {
 	if m.Nonce != 0 {
 		n += 9
 	}
+	if m.StartIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1169,6 +1178,25 @@ func (m *CreateSnapshotRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartIndex", wireType)
+			}
+			m.StartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -90,6 +90,8 @@ type ClientFrame struct {
 	Heartbeat                 *Heartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The client's own region, sent with attach. Without it, the node assumes its own.
 	Region *uint32 `protobuf:"varint,5,opt,name=region,proto3,oneof" json:"region,omitempty"`
+	// Unless 0: the HeartbeatReply.node_clock from which no leader may append a namespace operation of this stream. The highest one counts.
+	AppendDeadline uint64 `protobuf:"varint,6,opt,name=append_deadline,json=appendDeadline,proto3" json:"append_deadline,omitempty"`
 	// The session of a tenant sends each grant once per stream, no later than its first use.
 	RangeGrants   []*InodeRangeGrant `protobuf:"bytes,50,rep,name=range_grants,json=rangeGrants,proto3" json:"range_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -157,6 +159,13 @@ func (x *ClientFrame) GetHeartbeat() *Heartbeat {
 func (x *ClientFrame) GetRegion() uint32 {
 	if x != nil && x.Region != nil {
 		return *x.Region
+	}
+	return 0
+}
+
+func (x *ClientFrame) GetAppendDeadline() uint64 {
+	if x != nil {
+		return x.AppendDeadline
 	}
 	return 0
 }
@@ -743,7 +752,9 @@ type HeartbeatReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// One for each replica on the node that can serve requests.
-	Leases        []*ShardLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	Leases []*ShardLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	// The value of the stream's peerclock.Clock. A build of version 4 sends none.
+	NodeClock     uint64 `protobuf:"varint,3,opt,name=node_clock,json=nodeClock,proto3" json:"node_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +801,13 @@ func (x *HeartbeatReply) GetLeases() []*ShardLease {
 		return x.Leases
 	}
 	return nil
+}
+
+func (x *HeartbeatReply) GetNodeClock() uint64 {
+	if x != nil {
+		return x.NodeClock
+	}
+	return 0
 }
 
 // ShardLease renews every grant of one shard and epoch.
@@ -2385,13 +2403,14 @@ var File_internal_pb_metapb_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a\x1einternal/pb/metapb/watch.proto\x1a$internal/pb/metapb/write_lease.proto\"\xc8\x02\n" +
+	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a\x1einternal/pb/metapb/watch.proto\x1a$internal/pb/metapb/write_lease.proto\"\xf1\x02\n" +
 	"\vClientFrame\x12/\n" +
 	"\x06attach\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x06attach\x12.\n" +
 	"\brequests\x18\x02 \x03(\v2\x12.kivo.meta.RequestR\brequests\x12=\n" +
 	"\x1aacknowledged_invalidations\x18\x03 \x03(\x04R\x19acknowledgedInvalidations\x122\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x14.kivo.meta.HeartbeatR\theartbeat\x12\x1b\n" +
-	"\x06region\x18\x05 \x01(\rH\x00R\x06region\x88\x01\x01\x12=\n" +
+	"\x06region\x18\x05 \x01(\rH\x00R\x06region\x88\x01\x01\x12'\n" +
+	"\x0fappend_deadline\x18\x06 \x01(\x04R\x0eappendDeadline\x12=\n" +
 	"\frange_grants\x182 \x03(\v2\x1a.kivo.meta.InodeRangeGrantR\vrangeGrantsB\t\n" +
 	"\a_region\"C\n" +
 	"\vServerFrame\x124\n" +
@@ -2438,10 +2457,12 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\">\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\fis_detaching\x18\x02 \x01(\bR\visDetaching\"O\n" +
+	"\fis_detaching\x18\x02 \x01(\bR\visDetaching\"n\n" +
 	"\x0eHeartbeatReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
-	"\x06leases\x18\x02 \x03(\v2\x15.kivo.meta.ShardLeaseR\x06leases\"\x8a\x01\n" +
+	"\x06leases\x18\x02 \x03(\v2\x15.kivo.meta.ShardLeaseR\x06leases\x12\x1d\n" +
+	"\n" +
+	"node_clock\x18\x03 \x01(\x04R\tnodeClock\"\x8a\x01\n" +
 	"\n" +
 	"ShardLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +

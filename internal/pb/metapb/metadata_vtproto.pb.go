@@ -27,6 +27,7 @@ func (m *ClientFrame) CloneVT() *ClientFrame {
 	r := new(ClientFrame)
 	r.Attach = m.Attach.CloneVT()
 	r.Heartbeat = m.Heartbeat.CloneVT()
+	r.AppendDeadline = m.AppendDeadline
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -289,6 +290,7 @@ func (m *HeartbeatReply) CloneVT() *HeartbeatReply {
 	}
 	r := new(HeartbeatReply)
 	r.Id = m.Id
+	r.NodeClock = m.NodeClock
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*ShardLease, len(rhs))
 		for k, v := range rhs {
@@ -880,6 +882,11 @@ func (m *ClientFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.AppendDeadline != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppendDeadline))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Region != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Region))
@@ -1528,6 +1535,11 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeClock))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Leases) > 0 {
 		for iNdEx := len(m.Leases) - 1; iNdEx >= 0; iNdEx-- {
@@ -3138,6 +3150,9 @@ func (m *ClientFrame) SizeVT() (n int) {
 	if m.Region != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Region))
 	}
+	if m.AppendDeadline != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendDeadline))
+	}
 	if len(m.RangeGrants) > 0 {
 		for _, e := range m.RangeGrants {
 			l = e.SizeVT()
@@ -3404,6 +3419,9 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NodeClock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeClock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4287,6 +4305,25 @@ func (m *ClientFrame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Region = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppendDeadline", wireType)
+			}
+			m.AppendDeadline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppendDeadline |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RangeGrants", wireType)
@@ -5589,6 +5626,25 @@ func (m *HeartbeatReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeClock", wireType)
+			}
+			m.NodeClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeClock |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -168,19 +168,20 @@ func (x *Envelope) GetLatencyProbeReply() uint64 {
 
 // RaftMessage is raftpb.Message with a group, and with generated encoding.
 type RaftMessage struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Type       int32                  `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
-	To         uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
-	From       uint64                 `protobuf:"fixed64,4,opt,name=from,proto3" json:"from,omitempty"`
-	Term       uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm    uint64                 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index      uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	Commit     uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
-	Entries    []*RaftEntry           `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
-	Reject     bool                   `protobuf:"varint,10,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint uint64                 `protobuf:"varint,11,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context    []byte                 `protobuf:"bytes,12,opt,name=context,proto3" json:"context,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Type    int32                  `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
+	To      uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
+	From    uint64                 `protobuf:"fixed64,4,opt,name=from,proto3" json:"from,omitempty"`
+	Term    uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm uint64                 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index   uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Commit  uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	// In a proposal, an entry whose term is not 0 may be appended only in that term, and while leader_clock is below its index.
+	Entries    []*RaftEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	Reject     bool         `protobuf:"varint,10,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64       `protobuf:"varint,11,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte       `protobuf:"bytes,12,opt,name=context,proto3" json:"context,omitempty"`
 	// In a heartbeat: the leader's commit index, which commit caps at the follower's match index.
 	LeaderCommitIndex uint64 `protobuf:"varint,13,opt,name=leader_commit_index,json=leaderCommitIndex,proto3" json:"leader_commit_index,omitempty"`
 	// In a heartbeat: the highest index that every replica has stored.
@@ -194,7 +195,9 @@ type RaftMessage struct {
 	// Also in a rejection of a pre-vote, where log_term is the term of that index.
 	RequiredStateIndex uint64 `protobuf:"varint,17,opt,name=required_state_index,json=requiredStateIndex,proto3" json:"required_state_index,omitempty"`
 	// In a rejection of a pre-vote by a replica that is no voter, unless 0: the term of the committed entry at index commit.
-	CommitTerm    uint64 `protobuf:"varint,18,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitTerm uint64 `protobuf:"varint,18,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// In a heartbeat or an append: the value of the leader's peerclock.Clock. A build of version 4 sends none.
+	LeaderClock   uint64 `protobuf:"varint,19,opt,name=leader_clock,json=leaderClock,proto3" json:"leader_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +354,13 @@ func (x *RaftMessage) GetRequiredStateIndex() uint64 {
 func (x *RaftMessage) GetCommitTerm() uint64 {
 	if x != nil {
 		return x.CommitTerm
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetLeaderClock() uint64 {
+	if x != nil {
+		return x.LeaderClock
 	}
 	return 0
 }
@@ -1190,7 +1200,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	" \x03(\v2\x1d.kivo.raftgroup.RemovalNoticeR\x0eremovalNotices\x12;\n" +
 	"\tchecksums\x18\v \x03(\v2\x1d.kivo.raftgroup.StateChecksumR\tchecksums\x12#\n" +
 	"\rlatency_probe\x18\x14 \x01(\x04R\flatencyProbe\x12.\n" +
-	"\x13latency_probe_reply\x18\x15 \x01(\x04R\x11latencyProbeReply\"\xb8\x04\n" +
+	"\x13latency_probe_reply\x18\x15 \x01(\x04R\x11latencyProbeReply\"\xdb\x04\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1212,7 +1222,8 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\rsettled_index\x18\x10 \x01(\x04R\fsettledIndex\x120\n" +
 	"\x14required_state_index\x18\x11 \x01(\x04R\x12requiredStateIndex\x12\x1f\n" +
 	"\vcommit_term\x18\x12 \x01(\x04R\n" +
-	"commitTerm\"L\n" +
+	"commitTerm\x12!\n" +
+	"\fleader_clock\x18\x13 \x01(\x04R\vleaderClock\"L\n" +
 	"\n" +
 	"SyncNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +

@@ -101,6 +101,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.SettledIndex = m.SettledIndex
 	r.RequiredStateIndex = m.RequiredStateIndex
 	r.CommitTerm = m.CommitTerm
+	r.LeaderClock = m.LeaderClock
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -598,6 +599,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaderClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderClock))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.CommitTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
@@ -1671,6 +1679,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.CommitTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
+	}
+	if m.LeaderClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderClock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2831,6 +2842,25 @@ func (m *RaftMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderClock", wireType)
+			}
+			m.LeaderClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderClock |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
