@@ -123,9 +123,3 @@ func TestLockOfADelegatedFileOutlastsTheFailureOfItsRegion(t *testing.T) {
 		})
 	}
 }
-
-func TestNoFileIsDelegatedBeforeFinalization(t *testing.T) {
-	runBeforeFinalization(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		require.Equal(t, 1, delegateFiles(t, cluster)["west"].countLockTrips("shared/west"))
-	})
-}

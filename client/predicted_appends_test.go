@@ -166,14 +166,3 @@ func TestSecondAppenderWaitsForNoRetryTimer(t *testing.T) {
 		}), 4)
 	})
 }
-
-func TestAppendsAreNotPredictedBeforeFinalization(t *testing.T) {
-	runBeforeFinalization(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		west := connectClient(t, cluster, "west")
-		west.save("log", nil)
-		log := west.followLog()
-		log.followRecords()
-		log.followRecords()
-		require.Equal(t, 1, log.countRecordTrips())
-	})
-}

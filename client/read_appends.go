@@ -34,9 +34,7 @@ func (attempt *readAttempt) getState(ctx context.Context, buffer []byte, offset 
 		if overlay, base, isPredicted, err := attempt.predictState(ctx, startRead); isPredicted || err != nil {
 			return overlay, base, err
 		}
-		if inodes.router.GetClusterVersion().HasSoleWriters() {
-			handle.descriptor.NoteAppendWait()
-		}
+		handle.descriptor.NoteAppendWait()
 	}
 	if hasAppends {
 		handle.appendWaitCount.Add(1)

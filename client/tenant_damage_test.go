@@ -43,7 +43,9 @@ func runWithFaultyTenant(t *testing.T, test func(t *testing.T, faulty *faultyTen
 
 // commitPart returns the error of the prepare in the shard of inode, and commits there regardless.
 func (faulty *faultyTenant) commitPart(inode uint64, template *metapb.Attributes, steps ...*metapb.EntryStep) error {
-	_, err := faulty.control.RenewSession(faulty.t.Context(), &controlpb.RenewSessionRequest{Token: faulty.opened.Token})
+	_, err := faulty.control.RenewSession(faulty.t.Context(), &controlpb.RenewSessionRequest{
+		Token: faulty.opened.Token, Build: &controlpb.ClientBuild{SupportedVersion: uint32(volume.LatestClusterVersion)},
+	})
 	require.NoError(faulty.t, err)
 	id := &metapb.TransactionID{Session: faulty.opened.Token.Session, Number: faulty.sequence + 1}
 	transaction := &metapb.Transaction{Id: id, Entries: steps, NewInode: template, Tenant: faulty.label}

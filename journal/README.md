@@ -386,6 +386,7 @@ Bugs:
 
 ## Monitoring and administration
 
+- [The state of an upgrade was inferred outside the control log](bug-upgrade-state-inferred.md)
 Bugs:
 
 - [A delayed administrative request undid a later one](bug-late-administrative-request.md)

@@ -22,6 +22,8 @@ const (
 	ClusterVersion5 ClusterVersion = 5
 	// BaseClusterVersion is supported by every build with which this one communicates, so any entry may name it.
 	BaseClusterVersion = ClusterVersion3
+	// PreviousClusterVersion is that of the previous release. A client needs a build and an active version that are no older.
+	PreviousClusterVersion = ClusterVersion4
 	// LatestClusterVersion is the highest version that this build can apply.
 	LatestClusterVersion = ClusterVersion5
 )

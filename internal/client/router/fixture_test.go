@@ -212,7 +212,7 @@ func (node *fakeNode) OpenSession(_ context.Context, request *controlpb.OpenSess
 	if index < 0 {
 		index, f.openRequests = len(f.openRequests), append(f.openRequests, request)
 	}
-	response := &controlpb.OpenSessionResponse{Token: &metapb.SessionToken{Session: uint64(index + 1)}, InodeRange: 5}
+	response := &controlpb.OpenSessionResponse{Token: &metapb.SessionToken{Session: uint64(index + 1)}, InodeRange: 5, ActiveVersion: uint32(volume.LatestClusterVersion)}
 	if f.refusesFence {
 		response.UnfencedPredecessors = []*metapb.SessionToken{request.GetPrevious()}
 	}

@@ -68,13 +68,6 @@ func (guard *Guard) GetActiveTenant(id volume.TenantID) *controlpb.TenantRecord 
 	return guard.mu.activeTenants[id]
 }
 
-// HasActiveTenants reports whether the last registry had any.
-func (guard *Guard) HasActiveTenants() bool {
-	guard.mu.RLock()
-	defer guard.mu.RUnlock()
-	return len(guard.mu.activeTenants) > 0
-}
-
 func (guard *Guard) isRevoked(identity pki.Identity) bool {
 	guard.mu.RLock()
 	defer guard.mu.RUnlock()

@@ -248,7 +248,10 @@ func TestClientIsConfinedToItsOwnSession(t *testing.T) {
 			require.Equal(t, codes.Unauthenticated, status.Code(err))
 		}
 		previous := &metapb.SessionToken{Session: uint64(other.ID())}
-		_, err := service.OpenSession(t.Context(), &controlpb.OpenSessionRequest{ProtocolVersion: controlpb.ProtocolVersion, Nonce: 1, Previous: previous})
+		_, err := service.OpenSession(t.Context(), &controlpb.OpenSessionRequest{
+			ProtocolVersion: controlpb.ProtocolVersion, Nonce: 1, Previous: previous,
+			Build: &controlpb.ClientBuild{SupportedVersion: uint32(volume.LatestClusterVersion)},
+		})
 		require.Equal(t, codes.Unauthenticated, status.Code(err))
 		_, err = service.OpenSession(t.Context(), &controlpb.OpenSessionRequest{ProtocolVersion: 1})
 		require.ErrorContains(t, err, "protocol version 1, expected 3")

@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/node/upgrade"
+	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/testing/testcluster"
+	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -21,7 +23,7 @@ func TestFirstSessionOfANewVolumeHasTheLatestVersion(t *testing.T) {
 }
 
 func TestClientLearnsTheVersionAtFinalizationAndReportsItsOwn(t *testing.T) {
-	testcluster.Run(t, testcluster.Options{SupportedVersion: volume.BaseClusterVersion}, func(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.Run(t, testcluster.Options{SupportedVersion: volume.PreviousClusterVersion}, func(t *testing.T, cluster *testcluster.Cluster) {
 		client := openClient(t, cluster, "europe")
 		session := client.Session()
 		for _, region := range cluster.Directory.Cluster.Regions {
@@ -29,7 +31,7 @@ func TestClientLearnsTheVersionAtFinalizationAndReportsItsOwn(t *testing.T) {
 			cluster.WaitUntilHealthy()
 		}
 		time.Sleep(volume.SessionTerm)
-		require.Equal(t, volume.BaseClusterVersion, client.GetClusterVersion())
+		require.Equal(t, volume.PreviousClusterVersion, client.GetClusterVersion())
 		listing, err := cluster.Node("west").GetControl().ListSessions(t.Context())
 		require.NoError(t, err)
 		require.EqualValues(t, volume.LatestClusterVersion, listing.GetSessions()[0].GetBuild().GetSupportedVersion())
@@ -40,5 +42,17 @@ func TestClientLearnsTheVersionAtFinalizationAndReportsItsOwn(t *testing.T) {
 			return client.GetClusterVersion() == volume.LatestClusterVersion
 		})
 		require.Same(t, session, client.Session())
+	})
+}
+
+func TestClientOfVersion3IsRefused(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const expected = "the client's build has cluster version 3"
+		service := controlpb.NewControlClient(newPool(t, cluster.NewClient("east")).Get(1, transport.ClassMetadata))
+		token := openClient(t, cluster, "east").Session().Token()
+		_, err := service.OpenSession(t.Context(), &controlpb.OpenSessionRequest{ProtocolVersion: controlpb.ProtocolVersion, Nonce: 1})
+		require.ErrorContains(t, err, expected)
+		_, err = service.RenewSession(t.Context(), &controlpb.RenewSessionRequest{Token: token})
+		require.ErrorContains(t, err, expected)
 	})
 }

@@ -240,8 +240,6 @@ func TestSnapshotsWaitForTheFinalization(t *testing.T) {
 		_, err := connectAdmin(t, cluster, "west-node-0").CreateSnapshot(t.Context(),
 			&controlpb.CreateSnapshotRequest{Name: "early", Nonce: 1})
 		require.ErrorContains(t, err, "kivo upgrade finalize")
-		_, err = testclient.Connect(t, cluster, "east").ListSnapshots(t.Context())
-		require.ErrorContains(t, err, "kivo upgrade finalize")
 		require.Nil(t, cluster.GetStatus().Snapshots)
 	})
 }

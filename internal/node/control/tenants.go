@@ -78,15 +78,8 @@ func (service *Service) grantInodeRange(ctx context.Context, session uint64, ino
 	return service.GetSigner(ctx).GrantInodeRange(session, inodeRange)
 }
 
-// checkClientVersion refuses a client of version 3 while tenants exist. It would neither name labels nor keep to allowances.
-func (service *Service) checkClientVersion(build *controlpb.ClientBuild) error {
-	if service.guard.HasActiveTenants() && !volume.ClusterVersion(build.GetSupportedVersion()).HasAccessControl() {
-		return status.Error(codes.PermissionDenied, "the volume has tenants, which a client of cluster version 3 does not support: upgrade it")
-	}
-	return nil
-}
-
-// checkNewTenant is checkClientVersion for the sessions that are open. It also checks what only the cluster map can tell.
+// checkNewTenant refuses a tenant beside a session of version 3, which a node of the previous release may have opened.
+// It also checks what only the cluster map can tell.
 func (service *Service) checkNewTenant(ctx context.Context, record *controlpb.TenantRecord) error {
 	if shard := volume.InodeID(record.Root).Shard(); int(shard) >= len(service.config.ClusterMap.Get().GetShards()) {
 		return status.Errorf(codes.InvalidArgument, "the root %d is in shard %d, which does not exist", record.Root, shard)

@@ -56,7 +56,8 @@ func (replica *replica) isEmpty() bool {
 }
 
 // selectCommandVersion returns the version that a command names unless it finalizes an upgrade.
-// That is BaseClusterVersion, except that the first command of a volume names the latest version of its nodes.
+// That is BaseClusterVersion, except that the first command of a volume names the latest version of its nodes,
+// or that of the previous release if one of them is older or does not answer.
 func (replica *replica) selectCommandVersion(ctx context.Context) (volume.ClusterVersion, error) {
 	if !replica.isEmpty() {
 		return volume.BaseClusterVersion, nil
@@ -76,7 +77,7 @@ func (replica *replica) selectCommandVersion(ctx context.Context) (volume.Cluste
 			if ctx.Err() == nil {
 				replica.service.config.Logger.Warn("the new volume needs `kivo upgrade finalize`", "error", err)
 			}
-			return volume.BaseClusterVersion, ctx.Err()
+			return min(volume.PreviousClusterVersion, replica.service.config.SupportedVersion), ctx.Err()
 		}
 	}
 }

@@ -25,7 +25,7 @@ const (
 	pollInterval = 100 * time.Millisecond
 )
 
-// ErrRefused is wrapped by the error of a finalization that has changed nothing.
+// ErrRefused is wrapped by the error of a finalization that has changed nothing, if the control log has answered with an older version.
 var ErrRefused = errors.New("the upgrade was not finalized")
 
 // Result describes a finalized upgrade.
@@ -76,10 +76,11 @@ func FinalizeIfOutdated(ctx context.Context, endpoint transport.Endpoint) error 
 }
 
 func logVersion(ctx context.Context, collector *health.Collector, clusterStatus *health.Status) (Result, error) {
-	isOlder := func(node health.Node) bool { return node.SupportedVersion <= volume.BaseClusterVersion }
+	isOlder := func(node health.Node) bool { return node.SupportedVersion < volume.LatestClusterVersion }
 	nodes := slices.DeleteFunc(slices.Clone(clusterStatus.Nodes), isOlder)
 	if len(nodes) == 0 {
-		return Result{}, fmt.Errorf("%w:%s", ErrRefused, describeLaggingNodes(clusterStatus, volume.LatestClusterVersion))
+		return Result{}, fmt.Errorf("no node of the new build answers, so it is unknown whether the upgrade is finalized:%s",
+			describeLaggingNodes(clusterStatus, volume.LatestClusterVersion))
 	}
 	isFinal := func(code codes.Code) bool { return code == codes.FailedPrecondition }
 	callNode := func(node health.Node) (*controlpb.FinalizeResponse, error) {

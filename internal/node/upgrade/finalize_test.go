@@ -14,7 +14,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const base, latest = volume.BaseClusterVersion, volume.LatestClusterVersion
+const base, latest = volume.PreviousClusterVersion, volume.LatestClusterVersion
 
 func finalizeUpgrade(t *testing.T, cluster *testcluster.Cluster) (upgrade.Result, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -66,7 +66,8 @@ func TestVersionRisesOnlyByFinalizationOnEveryNode(t *testing.T) {
 			require.ErrorContains(t, err, expected)
 		}
 		getWarnings := func() string { return strings.Join(cluster.GetStatus().Warnings, "\n") }
-		requireRefusal("west-node-1 runs build")
+		_, err := finalizeUpgrade(t, cluster)
+		require.ErrorContains(t, err, "west-node-1 runs build")
 
 		cluster.SetSupportedVersion("all", latest)
 		cluster.SetSupportedVersion("west-node-1", base)
@@ -105,5 +106,14 @@ func TestNodeThatIsLeftBehindIsReported(t *testing.T) {
 		require.ErrorContains(t, err, "is final, but not active on every node:\n  west-node-0 runs build")
 		require.Len(t, cluster.GetStatus().Problems, 1)
 		require.Contains(t, cluster.GetStatus().Problems[0], "west-node-0: its build does not support")
+	})
+}
+
+func TestUnreachableClusterIsNotReportedAsUnfinalized(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Kill("all")
+		_, err := finalizeUpgrade(t, cluster)
+		require.ErrorContains(t, err, "it is unknown whether the upgrade is finalized")
+		require.NotErrorIs(t, err, upgrade.ErrRefused)
 	})
 }

@@ -22,7 +22,10 @@ import (
 
 func (cluster *fixture) openSession(connection grpc.ClientConnInterface, nonce uint64) *metapb.SessionToken {
 	cluster.t.Helper()
-	request := &controlpb.OpenSessionRequest{ProtocolVersion: controlpb.ProtocolVersion, Client: &controlpb.ClientIdentity{}, Nonce: nonce}
+	request := &controlpb.OpenSessionRequest{
+		ProtocolVersion: controlpb.ProtocolVersion, Client: &controlpb.ClientIdentity{}, Nonce: nonce,
+		Build: &controlpb.ClientBuild{SupportedVersion: uint32(volume.LatestClusterVersion)},
+	}
 	response, err := controlpb.NewControlClient(connection).OpenSession(cluster.t.Context(), request)
 	require.NoError(cluster.t, err)
 	return response.Token

@@ -117,6 +117,10 @@ func requireReadableArchive(t *testing.T, archivePath string) {
 		cluster.Logger = slog.New(slog.NewTextHandler(rebuildDetector{t}, nil))
 		cluster.Start("all")
 		cluster.WaitUntilHealthy()
+		if volume.ClusterVersion(version) < volume.PreviousClusterVersion {
+			_, err := upgrade.Finalize(t.Context(), cluster.Admin().Endpoint)
+			require.NoError(t, err)
+		}
 		for _, region := range cluster.Directory.Cluster.Regions {
 			reader := testclient.Connect(t, cluster, region)
 			requireTree(t, reader, flushedRoot)

@@ -14,7 +14,7 @@
 //
 // Each seed picks its round trips, its disks' latencies, how slowly each client acknowledges recalls, two or three workloads and a few
 // kinds of faults, which overlap for 16 s. Two seeds in five retain and return leases constantly. One in four starts at cluster
-// version 3, and is finalized during the faults. One in three takes and deletes snapshots. Each must hold a prefix of two chains of
+// the previous release's version, and is finalized during the faults. One in three takes and deletes snapshots. Each must hold a prefix of two chains of
 // changes, whose steps run on random clients and in both shards. Half of the commands of each cut stall for up to 1.8 s, so the shards
 // are frozen and sealed at different times. Two in seven create and delete a tenant with a quota, while clients fill its tree and move
 // its directories. No close may fail for the quota, and the final usage must be exact.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/kivane/kivo/internal/cluster/config"
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/node/provision"
-	"github.com/kivane/kivo/internal/tools/devcluster"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // importFile makes the new build copy a file to the directory identity.Name, with a new certificate for identity.
@@ -32,39 +33,30 @@ func (cluster *mixedCluster) importFile(identity pki.Identity) (string, error) {
 	return string(output), err
 }
 
-func TestOldNodesRefuseRestrictedCertificates(t *testing.T) {
+func TestAccessControlHoldsThroughTheUpgrade(t *testing.T) {
 	cluster := startMixedCluster(t)
-	output, err := cluster.importFile(pki.Identity{Name: "full"})
+	root := cluster.Mounts[0].Path
+	require.NoError(t, os.Mkdir(filepath.Join(root, "blog"), 0o755))
+	output, err := cluster.runBuild(cluster.oldBuild, "tenant", "create", "blog", "/blog")
 	require.NoError(t, err, output)
-	for _, identity := range []pki.Identity{{Name: "reader", IsReadOnly: true}, {Name: "scoped", Tenant: 7}} {
-		output, err := cluster.importFile(identity)
+	var tenants []struct{ ID volume.TenantID }
+	cluster.decodeOutput(&tenants, "tenant", "list")
+	require.Len(t, tenants, 1)
+	requireAccessControl := func(suffix string) {
+		output, err := cluster.importFile(pki.Identity{Name: "scoped" + suffix, Tenant: tenants[0].ID})
+		require.NoError(t, err, output)
+		require.FileExists(t, filepath.Join(root, "blog", "scoped"+suffix, "file"))
+		output, err = cluster.importFile(pki.Identity{Name: "reader" + suffix, IsReadOnly: true})
 		require.Error(t, err, output)
-		require.Contains(t, output, "open a session")
-		require.NoDirExists(t, filepath.Join(cluster.Mounts[0].Path, identity.Name))
+		require.NoDirExists(t, filepath.Join(root, "reader"+suffix))
+		for _, mount := range cluster.Mounts {
+			path := filepath.Join(mount.Path, "blog", mount.Name+suffix)
+			require.NoError(t, os.WriteFile(path, []byte("content"), 0o644))
+			require.ErrorIs(t, os.Rename(path, filepath.Join(mount.Path, "outside")), syscall.EXDEV)
+		}
 	}
-}
-
-func TestOldMountsPreventTenants(t *testing.T) {
-	cluster := startMixedCluster(t)
-	require.NoError(t, os.Mkdir(filepath.Join(cluster.Mounts[0].Path, "blog"), 0o755))
-	output, err := cluster.runBuild(cluster.newBuild, "tenant", "create", "blog", "/blog")
-	require.Error(t, err, output)
-	require.Contains(t, output, "upgrade every node")
+	requireAccessControl("-before")
 	cluster.upgradeAndFinalize()
-	cluster.listSessions()
-	output, err = cluster.runBuild(cluster.newBuild, "tenant", "create", "blog", "/blog")
-	require.Error(t, err, output)
-	require.Contains(t, output, "has a build of cluster version 3")
-
-	for _, mount := range cluster.Mounts {
-		cluster.setBuilds(mount.Name, cluster.newBuild)
-		cluster.Fault(devcluster.Stop, mount.Name)
-	}
-	_, err = devcluster.ClearFaults(t.Context(), cluster.Directory)
-	require.NoError(t, err)
-	cluster.Run("tenant", "create", "blog", "/blog")
-	output, err = cluster.runBuild(cluster.oldBuild, "import", t.TempDir(), "/blog/old")
-	require.Error(t, err, output)
-	require.Contains(t, output, "the volume has tenants")
+	requireAccessControl("-after")
 	cluster.requireConsistency(cluster.newBuild, newVersion)
 }

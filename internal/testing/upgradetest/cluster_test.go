@@ -20,7 +20,7 @@ import (
 var previousRelease = flag.String("previous-release", "", "absolute `path` of the kivo binary of the previous release")
 
 const (
-	oldVersion, newVersion = volume.BaseClusterVersion, volume.LatestClusterVersion
+	oldVersion, newVersion = volume.PreviousClusterVersion, volume.LatestClusterVersion
 	// The mounts of the other regions have the old build.
 	newMountName = "west-0"
 )

@@ -87,7 +87,7 @@ func main() {
 		directory: *directory, random: rand.New(rand.NewPCG(*seed, 1)), isTraced: *isTraced, outcome: simulation.Outcome{Counts: map[string]int{}},
 	}
 	if run.supportedVersion = volume.LatestClusterVersion; *seed%upgradePeriod == 1 {
-		run.supportedVersion = volume.BaseClusterVersion
+		run.supportedVersion = volume.PreviousClusterVersion
 	}
 	slog.SetDefault(run.newLogger())
 	if err := virtual.Run(*seed, runTimeout, func() { run.runPhases(*seed) }); err != nil {

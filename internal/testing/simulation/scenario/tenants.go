@@ -78,7 +78,7 @@ func (run *tenantRun) startTask(step func()) {
 	})
 }
 
-// replaceTenant creates the tenant, and later may delete it. Any fault, and a cluster of version 3, may make either fail.
+// replaceTenant creates the tenant, and later may delete it. Any fault may make either fail.
 func (run *tenantRun) replaceTenant() {
 	time.Sleep(pickDuration(run.random, 0, 3*time.Second))
 	ctx, cancel := context.WithTimeout(context.Background(), 3*tenantCallTimeout)

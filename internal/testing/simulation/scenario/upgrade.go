@@ -9,7 +9,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// upgradePeriod selects the seeds whose volume starts at BaseClusterVersion, and is finalized under faults.
+// upgradePeriod selects the seeds whose volume starts at PreviousClusterVersion, and is finalized under faults.
 const upgradePeriod = 4
 
 // startUpgrade restarts each node with the latest version. It then starts a task that repeats the
@@ -18,12 +18,12 @@ func (run *scenario) startUpgrade() error {
 	const attemptTimeout = 5 * time.Second
 	run.supportedVersion = volume.LatestClusterVersion
 	for _, target := range run.nodes {
-		if err := run.admin.checkVersion(volume.BaseClusterVersion); err != nil {
+		if err := run.admin.checkVersion(volume.PreviousClusterVersion); err != nil {
 			return err
 		}
 		(&fault{scenario: run, random: run.random}).stopAndRestart(target)
 	}
-	if err := run.admin.checkVersion(volume.BaseClusterVersion); err != nil {
+	if err := run.admin.checkVersion(volume.PreviousClusterVersion); err != nil {
 		return err
 	}
 	delay := pickDuration(run.random, 0, faultDuration)
