@@ -85,7 +85,7 @@ dist: dist-amd64 dist-arm64
 dist-%: ARCHIVE = kivo-$(VERSION)-linux-$*
 dist-%:
 	GOOS=linux GOARCH=$* $(BUILD) -ldflags='-s $(LDFLAGS)' -o dist/$(ARCHIVE)/kivo ./cmd/kivo
-	cp -r LICENSE README.md docs deploy dist/$(ARCHIVE)
+	cp -r --parents LICENSE README.md CHANGELOG.md docs deploy journal client/example_test.go regression/README.md regression/*.txt dist/$(ARCHIVE)
 	tar -C dist --owner=0 --group=0 --remove-files -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 
 clean:

@@ -342,6 +342,7 @@ Bugs:
 
 ## Kubernetes, copy commands and the Go API
 
+- [The web guide answered 200 before a checked save](bug-web-guide-answers-before-save.md)
 - [A CSI target is the volume or refuses writes](csi-standby.md)
 - [kivo cp, sync and rm](bulk-commands.md)
 - [Import](import.md)

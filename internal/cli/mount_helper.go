@@ -19,7 +19,7 @@ var (
 	// ignoredMountOptions concern mount(8) itself, or name what every mount does.
 	ignoredMountOptions = []string{
 		"", "rw", "defaults", "auto", "noauto", "nofail", "_netdev", "user", "users", "nouser",
-		"owner", "group", "nosuid", "nodev", "noatime", "relatime", "async", "allow_other", "default_permissions",
+		"owner", "group", "nosuid", "nodev", "noatime", "nodiratime", "relatime", "async", "allow_other", "default_permissions",
 	}
 )
 
@@ -60,7 +60,7 @@ func newMountHelperCommand(*globalOptions) *cobra.Command {
 }
 
 func describeMountOptions() string {
-	return "ro, noexec, idmap, " + hiddenCallersOption + ", or KEY=VALUE for " + strings.Join(valueMountOptions, ", ")
+	return "ro, noexec, idmap, " + snapshotsOption + ", " + hiddenCallersOption + ", or KEY=VALUE for " + strings.Join(valueMountOptions, ", ")
 }
 
 // translateMountOptions converts the options of fstab into flags of kivo mount.
