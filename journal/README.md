@@ -342,6 +342,7 @@ Bugs:
 
 ## Kubernetes, copy commands and the Go API
 
+- [`kivo extract` read archives unlike tar and unzip](bug-extract-differs-from-tar-and-unzip.md)
 - [The web guide answered 200 before a checked save](bug-web-guide-answers-before-save.md)
 - [A CSI target is the volume or refuses writes](csi-standby.md)
 - [kivo cp, sync and rm](bulk-commands.md)

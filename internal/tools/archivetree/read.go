@@ -2,37 +2,36 @@ package archivetree
 
 import (
 	"archive/tar"
-	"archive/zip"
 	"bufio"
 	"bytes"
 	"compress/bzip2"
 	"compress/gzip"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
 	tarBlockSize = 512
 	// maxTrailerSize bounds the padding after the end of a tar archive.
 	maxTrailerSize = 64 << 20
+	// The types of GNU tar's --label, and of a directory under --listed-incremental.
+	typeGNULabel, typeGNUDirectory = 'V', 'D'
 )
 
 var (
 	errUnknownFormat = errors.New("it is no zip archive, and no tar archive that is plain or compressed by gzip, bzip2 or zstd")
 	errNoEndMarker   = errors.New("the archive is truncated or damaged: its last entry is not followed by the end marker and zeros only")
-	errForeignIndex  = errors.New("the archive is truncated or damaged: its central directory lacks its first entry")
+	// paddingErrors are what the decompressors return for bytes that follow a complete stream, after they have verified its checksum.
+	paddingErrors = []error{gzip.ErrHeader, bzip2.StructuralError("bad magic value in continuation file"), zstd.ErrMagicMismatch}
 )
 
 // Read returns the tree of the archive in input. The caller closes it. An archive without entries is an error.
@@ -108,7 +107,7 @@ func (tree *Tree) readBySignature(ctx context.Context, input *bufio.Reader, star
 		return tree.readTar(ctx, decompressor)
 	case strings.HasPrefix(start, "BZh"):
 		return tree.readTar(ctx, bzip2.NewReader(input))
-	case strings.HasPrefix(start, "\x28\xb5\x2f\xfd"):
+	case new(zstd.Header).Decode([]byte(start)) == nil:
 		decompressor, err := zstd.NewReader(input)
 		if err != nil {
 			return err
@@ -124,6 +123,7 @@ func (tree *Tree) readBySignature(ctx context.Context, input *bufio.Reader, star
 
 var tarFileTypes = map[byte]uint32{
 	tar.TypeReg: syscall.S_IFREG, tar.TypeCont: syscall.S_IFREG, tar.TypeGNUSparse: syscall.S_IFREG, tar.TypeDir: syscall.S_IFDIR, tar.TypeSymlink: syscall.S_IFLNK,
+	typeGNUDirectory: syscall.S_IFDIR,
 }
 
 func (tree *Tree) readTar(ctx context.Context, input io.Reader) error {
@@ -136,14 +136,8 @@ func (tree *Tree) readTar(ctx context.Context, input io.Reader) error {
 			return checkTarEnd(counter, entryEnd)
 		case err != nil:
 			return err
-		case header.Typeflag == tar.TypeXGlobalHeader:
-			continue
 		}
-		err = tree.addMember(member{
-			path: header.Name, mode: tarFileTypes[header.Typeflag] | uint32(header.Mode&0o777), modifyTime: header.ModTime,
-			target: header.Linkname, isHardLink: header.Typeflag == tar.TypeLink, content: archive,
-		})
-		if err == nil {
+		if err = tree.addTarEntry(header, archive); err == nil {
 			// Next would skip the content of a stripped entry, which would then pass for the end marker.
 			_, err = copyLimited(io.Discard, archive, tree.options.MaxSize)
 		}
@@ -153,11 +147,34 @@ func (tree *Tree) readTar(ctx context.Context, input io.Reader) error {
 	}
 }
 
+func (tree *Tree) addTarEntry(header *tar.Header, content io.Reader) error {
+	fileType := tarFileTypes[header.Typeflag]
+	switch {
+	case header.Typeflag == typeGNULabel:
+		return nil
+	case header.Typeflag == tar.TypeXGlobalHeader:
+		// tar.Reader does not apply these to the following entries.
+		for _, keyword := range []string{"path", "linkpath", "size", "mtime"} {
+			if _, isSet := header.PAXRecords[keyword]; isSet {
+				return fmt.Errorf("a global header with the keyword %q is not supported", keyword)
+			}
+		}
+		return nil
+	case fileType == syscall.S_IFREG && strings.HasSuffix(header.Name, "/"):
+		fileType = syscall.S_IFDIR
+	}
+	return tree.addMember(member{
+		path: header.Name, mode: fileType | uint32(header.Mode&0o777), modifyTime: header.ModTime,
+		target: header.Linkname, isHardLink: header.Typeflag == tar.TypeLink, content: content, size: uint64(header.Size),
+	})
+}
+
 // checkTarEnd reads the rest of input, and requires whole blocks of zeros after the entry that ends at entryEnd.
 // tar.Reader also returns io.EOF if its input ends after an extended header, and at a zeroed range that precedes further entries.
 func checkTarEnd(input *countingReader, entryEnd int64) error {
-	// A decompressor verifies its checksum at the end of its input. gzip.ErrHeader follows that check, if the compressed stream is padded.
-	if _, err := copyLimited(io.Discard, input, maxTrailerSize); err != nil && !errors.Is(err, gzip.ErrHeader) {
+	// A decompressor verifies its checksum at the end of its input.
+	_, err := copyLimited(io.Discard, input, maxTrailerSize)
+	if err != nil && !slices.ContainsFunc(paddingErrors, func(padding error) bool { return errors.Is(err, padding) }) {
 		return err
 	}
 	markerOffset := (entryEnd + tarBlockSize - 1) / tarBlockSize * tarBlockSize
@@ -165,86 +182,4 @@ func checkTarEnd(input *countingReader, entryEnd int64) error {
 		return errNoEndMarker
 	}
 	return nil
-}
-
-// readZip first copies input, because the index of a zip archive is at its end.
-func (tree *Tree) readZip(ctx context.Context, input io.Reader) error {
-	file, err := createUnlinkedFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	size, err := copyLimited(file, input, tree.options.MaxSize)
-	if err != nil {
-		return err
-	}
-	archive, err := zip.NewReader(file, size)
-	if err != nil {
-		return err
-	}
-	if err := checkZipStart(file, archive); err != nil {
-		return err
-	}
-	for _, entry := range archive.File {
-		if err := tree.addZipEntry(ctx, entry); err != nil {
-			return fmt.Errorf("entry %q: %w", entry.Name, err)
-		}
-	}
-	return nil
-}
-
-// checkZipStart requires that archive lists the entry at the start of file. If file is truncated, zip.NewReader may
-// have found the central directory of another archive that file stores without compression.
-func checkZipStart(file io.ReaderAt, archive *zip.Reader) error {
-	const localHeaderSize, nameSizeOffset, extraSizeOffset = 30, 26, 28
-	header := make([]byte, localHeaderSize)
-	if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	if !bytes.HasPrefix(header, []byte("PK\x03\x04")) {
-		return nil // The archive is empty, or starts with the marker of a split archive.
-	}
-	expected := localHeaderSize + int64(binary.LittleEndian.Uint16(header[nameSizeOffset:])) + int64(binary.LittleEndian.Uint16(header[extraSizeOffset:]))
-	for _, entry := range archive.File {
-		if offset, err := entry.DataOffset(); err != nil || offset == expected {
-			return err
-		}
-	}
-	return errForeignIndex
-}
-
-var zipFileTypes = map[fs.FileMode]uint32{0: syscall.S_IFREG, fs.ModeDir: syscall.S_IFDIR, fs.ModeSymlink: syscall.S_IFLNK}
-
-func (tree *Tree) addZipEntry(ctx context.Context, entry *zip.File) error {
-	const encryptedFlag, dosCreator = 1, 0
-	if entry.Flags&encryptedFlag != 0 {
-		return errors.New("it is encrypted")
-	}
-	header, isFromDOS := entry.FileHeader, entry.CreatorVersion>>8 == dosCreator
-	if isFromDOS {
-		header.Name = strings.ReplaceAll(header.Name, `\`, "/")
-	}
-	mode := header.Mode()
-	// Such entries have no permissions of their own.
-	if mode.IsDir() && (isFromDOS || mode.Perm() == 0) {
-		mode |= 0o777
-	} else if mode.Perm() == 0 {
-		mode |= 0o666
-	}
-	content, err := entry.Open()
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	current := member{
-		path: header.Name, mode: zipFileTypes[mode.Type()] | uint32(mode.Perm()), modifyTime: header.Modified, content: &countingReader{ctx: ctx, source: content},
-	}
-	if mode.Type() == fs.ModeSymlink {
-		target, err := io.ReadAll(io.LimitReader(content, volume.MaxSymlinkSize+1))
-		if err != nil {
-			return err
-		}
-		current.target = string(target)
-	}
-	return tree.addMember(current)
 }

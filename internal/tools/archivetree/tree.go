@@ -82,23 +82,29 @@ type member struct {
 	target     string
 	isHardLink bool
 	content    io.Reader
+	// size is what the archive declares for content.
+	size uint64
 }
 
 // splitPath returns the components that remain after Options.StripCount, or isSkipped if there are too few.
+// As in GNU tar, "." counts as a component.
 func (tree *Tree) splitPath(path string) (components []string, isSkipped bool, err error) {
 	if len(path) > maxPathSize {
 		return nil, false, syscall.ENAMETOOLONG
 	}
-	components = slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
+	components = slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" })
 	if strings.HasPrefix(path, "/") || slices.Contains(components, "..") {
 		return nil, false, ErrOutside
 	}
 	for _, name := range components {
-		if errno := posix.CheckName([]byte(name)); errno != 0 {
+		if errno := posix.CheckName([]byte(name)); errno != 0 && name != "." {
 			return nil, false, errno
 		}
 	}
-	return components[min(tree.options.StripCount, len(components)):], len(components) < tree.options.StripCount, nil
+	if len(components) < tree.options.StripCount {
+		return nil, true, nil
+	}
+	return slices.DeleteFunc(components[tree.options.StripCount:], func(name string) bool { return name == "." }), false, nil
 }
 
 func (tree *Tree) newInode(mode uint32, modifyTime time.Time) *Inode {
@@ -118,9 +124,11 @@ func (tree *Tree) addMember(current member) error {
 	components, isSkipped, err := tree.splitPath(current.path)
 	isDirectory := posix.IsDirectory(current.mode)
 	switch {
+	case strings.Trim(current.path, "/") == "" && (isDirectory || current.size == 0):
+		return nil // Some producers list their root as "/" or "".
 	case err != nil:
 		return err
-	case len(components) == 0 && !isDirectory && tree.options.StripCount == 0:
+	case len(components) == 0 && !isDirectory && tree.options.StripCount == 0 && current.size > 0:
 		return errTypeConflict
 	case isSkipped || len(components) == 0 && !isDirectory:
 		return nil

@@ -99,7 +99,7 @@ func readSummary(t *testing.T, archive []byte, options Options) (map[string]stri
 }
 
 func TestEveryFormatYieldsTheSameTree(t *testing.T) {
-	entries := []string{"PK/", "PK/a/\xff\n=old", "./PK//a/\xff\n=new", "PK/empty/", "PK/a/up->../empty", "skipped=" + strings.Repeat("x", 2000)}
+	entries := []string{"PK/", "PK/a/\xff\n=old", "PK/.//a/\xff\n=new", "PK/empty/", "PK/a/up->../empty", "skipped=" + strings.Repeat("x", 2000)}
 	plain := buildTar(t, entries...)
 	for format, archive := range map[string][]byte{
 		"tar": plain, "gzip": compressGzip(t, plain), "zstd": zstd.EncodeTo(nil, plain), "zip": buildZip(t, entries...),
