@@ -11,25 +11,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kivane/kivo/internal/cluster/config"
-	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/node/provision"
-	"github.com/kivane/kivo/internal/volume"
 )
 
-// importFile makes the new build copy a file to the directory identity.Name, with a new certificate for identity.
-func (cluster *mixedCluster) importFile(identity pki.Identity) (string, error) {
+// importFile makes the new build copy a file to the directory name, with a certificate that it issues with flags.
+func (cluster *mixedCluster) importFile(name string, flags ...string) (string, error) {
 	t := cluster.t
-	directory, err := provision.Open(cluster.Directory)
-	require.NoError(t, err)
-	identity.Role = pki.RoleClient
-	require.NoError(t, directory.WriteIdentity(identity, config.Client{Region: "west"}))
+	cluster.Run(append([]string{"cert", "issue", name, "--region", "west"}, flags...)...)
 	source := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(source, "file"), nil, 0o644))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	configPath := provision.GetClientPath(cluster.Directory, identity.Name)
-	output, err := exec.CommandContext(ctx, cluster.newBuild, "import", source, "/"+identity.Name, "--config", configPath).CombinedOutput()
+	configPath := provision.GetClientPath(cluster.Directory, name)
+	output, err := exec.CommandContext(ctx, cluster.newBuild, "import", source, "/"+name, "--config", configPath).CombinedOutput()
 	return string(output), err
 }
 
@@ -39,14 +33,11 @@ func TestAccessControlHoldsThroughTheUpgrade(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(root, "blog"), 0o755))
 	output, err := cluster.runBuild(cluster.oldBuild, "tenant", "create", "blog", "/blog")
 	require.NoError(t, err, output)
-	var tenants []struct{ ID volume.TenantID }
-	cluster.decodeOutput(&tenants, "tenant", "list")
-	require.Len(t, tenants, 1)
 	requireAccessControl := func(suffix string) {
-		output, err := cluster.importFile(pki.Identity{Name: "scoped" + suffix, Tenant: tenants[0].ID})
+		output, err := cluster.importFile("scoped"+suffix, "--tenant", "blog")
 		require.NoError(t, err, output)
 		require.FileExists(t, filepath.Join(root, "blog", "scoped"+suffix, "file"))
-		output, err = cluster.importFile(pki.Identity{Name: "reader" + suffix, IsReadOnly: true})
+		output, err = cluster.importFile("reader"+suffix, "--read-only")
 		require.Error(t, err, output)
 		require.NoDirExists(t, filepath.Join(root, "reader"+suffix))
 		for _, mount := range cluster.Mounts {
