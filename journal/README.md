@@ -161,6 +161,7 @@ Bugs:
 - [A concurrent lookup cancelled a directory's move](bug-concurrent-lookup-cancels-move.md)
 - [Creates in its new parent gave a moved directory a second node](bug-creates-split-moved-directory.md)
 - [A rename failed with ENOTEMPTY because the kernel had a directory below itself](bug-directory-below-itself.md)
+- [Two mounts claimed one hard-linked job](bug-linked-job-claimants.md)
 - [A listing started its timeouts after their lease](bug-listing-starts-late-timeouts.md)
 - [`mkdir` of a moved directory failed with ESTALE](bug-mkdir-of-moved-directory.md)
 - [A directory that another mount moved had two kernel nodes, or a dead one](bug-moved-directory.md)

@@ -34,11 +34,6 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	if isVisible {
 		sources = slices.DeleteFunc(sources, func(source client.Name) bool { return source.Name != sourceName })
 	}
-	ctx, cancel := context.WithTimeout(handler.ctx, linkCheckTimeout)
-	defer cancel()
-	if !hasUnknown && (len(sources) == 0 || handler.areLinks(ctx, sources, entry)) {
-		return inode, nil
-	}
 	added := dentry.Alias{Inode: inode, Name: name, FileType: entry.Mode & syscall.S_IFMT, IsSingleUse: true}
 	if !isVisible {
 		if added.LookupTime = handler.reply.startTime; handler.excludesRenames(name.Directory) {
@@ -46,21 +41,24 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 			return inode, nil
 		}
 	}
+	if !hasUnknown && (len(sources) == 0 || handler.areLinks(append(sources, name), entry)) {
+		return inode, nil
+	}
 	return handler.aliases.AddAlias(added)
 }
 
-// areLinks reports whether all names held the inode of entry at the time of its lookup. A rename between two links rightly does nothing.
-func (fileSystem *fileSystem) areLinks(ctx context.Context, names []client.Name, entry *client.Entry) bool {
-	if dentry.GetLinkStamp(entry) == 0 {
+// areLinks reports whether all names held the inode of entry at one instant during the call. A rename between two links rightly does nothing.
+func (handler *handler) areLinks(names []client.Name, entry *client.Entry) bool {
+	if entry.IsDirectory() || entry.LinkCount <= 1 {
 		return false
 	}
-	for _, name := range names {
-		other, err := fileSystem.inodes.LookupName(ctx, fileSystem.aliases.GetInode(name.Directory), name.Name)
-		if err != nil || other.Inode != entry.Inode || dentry.GetLinkStamp(&other) != dentry.GetLinkStamp(entry) {
-			return false
-		}
+	for index := range names {
+		names[index].Directory = handler.aliases.GetInode(names[index].Directory)
 	}
-	return true
+	ctx, cancel := context.WithTimeout(handler.ctx, linkCheckTimeout)
+	defer cancel()
+	areLinks, _ := handler.inodes.AreLinks(ctx, entry.Inode, names) // Without a proof, the shard decides the rename.
+	return areLinks
 }
 
 // ownNodeFields must not change through an alias, because the kernel uses its copy of them for open files without a refresh.

@@ -22,8 +22,6 @@ type servedName struct {
 	name client.Name
 	// replyTime is that of the last reply from which a rename can have the name as its source, or zero.
 	replyTime time.Time
-	// changeTime is the highest ctime in those replies, in nanoseconds.
-	changeTime int64
 	// expiry is when the last timeout of the name has surely ended.
 	expiry time.Time
 }
@@ -72,15 +70,6 @@ func NewNameHistory(shared *supervisor.HandleTable, gracePeriod time.Duration, i
 		}
 	})
 	return history
-}
-
-// GetLinkStamp returns 0 unless the inode has several names. Every link, unlink and rename advances
-// the change time, so two entries with the same stamp were links of the inode at the same time.
-func GetLinkStamp(entry *client.Entry) int64 {
-	if entry.IsDirectory() || entry.LinkCount <= 1 {
-		return 0
-	}
-	return entry.ChangeTime.UnixNano()
 }
 
 func (history *NameHistory) unlistNameLocked(name client.Name, inode client.Inode) {
@@ -133,7 +122,7 @@ func (history *NameHistory) AddName(name client.Name, entry *client.Entry, timeo
 	node.slot.SettledNameHash.Store(settledHash)
 
 	served, expiry := history.addReferenceLocked(name, entry.Inode, node), time.Now()
-	served.replyTime, served.changeTime = expiry, max(served.changeTime, entry.ChangeTime.UnixNano())
+	served.replyTime = expiry
 	if timeout > 0 {
 		expiry = expiry.Add(timeout + history.gracePeriod)
 	}
@@ -256,15 +245,13 @@ func (history *NameHistory) getSourcesLocked(target client.Name, entry *client.E
 	if node.slot.SettledNameHash.Load() == hashName(target) {
 		return nil, false
 	}
-	stamp := GetLinkStamp(entry)
 	wasLockedAfter := func(directory client.Inode, expiry time.Time) bool {
 		known, isKnown := history.byInode.Peek(directory)
 		return isKnown && expiry.Before(known.mutationTime)
 	}
 	for _, served := range node.names {
-		// A rename between two links rightly does nothing. Between two parents, the
-		// rename lock keeps the kernel from making source and target one entry of a directory.
-		isHarmless := stamp != 0 && served.changeTime == stamp || entry.IsDirectory() && served.name.Directory != target.Directory
+		// Between two parents, the rename lock keeps the kernel from making source and target one entry of a directory.
+		isHarmless := entry.IsDirectory() && served.name.Directory != target.Directory
 		isExcluded := wasLockedAfter(target.Directory, served.expiry) || wasLockedAfter(served.name.Directory, served.expiry)
 		if served.name != target && !served.replyTime.IsZero() && !isExcluded && !isHarmless {
 			sources = append(sources, served.name)

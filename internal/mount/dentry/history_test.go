@@ -132,11 +132,9 @@ func TestMutationInTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
 	assert.False(t, hasConflict(history, target, entry))
 }
 
-func TestLinksConflictOnlyAfterAChange(t *testing.T) {
+func TestEqualAttributesProveNoLink(t *testing.T) {
 	history, link := NewNameHistory(newHistoryTable(t), testGracePeriod, nil), client.Name{Directory: testName.Directory, Name: "link"}
 	entry := &client.Entry{Attributes: client.Attributes{Inode: testInode, LinkCount: 2, ChangeTime: time.Unix(1, 0)}}
 	history.AddName(testName, entry, 0)
-	assert.False(t, hasConflict(history, link, entry))
-	entry.ChangeTime = time.Unix(2, 0)
 	assert.True(t, hasConflict(history, link, entry))
 }
