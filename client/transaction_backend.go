@@ -21,6 +21,10 @@ func (backend transactionBackend) GetRoot() volume.InodeID {
 	return volume.InodeID(backend.inodes.GetRoot())
 }
 
+func (backend transactionBackend) GetClusterVersion() volume.ClusterVersion {
+	return backend.inodes.router.GetClusterVersion()
+}
+
 func (backend transactionBackend) PeekEntry(name txn.Name) (*metapb.DirectoryEntry, bool) {
 	view, isCached := backend.inodes.cache.GetName(getKey(name))
 	return encodeEntry(name, view), isCached && !backend.inodes.writes.HasAcceptedCreate(getKey(name))

@@ -103,6 +103,7 @@ Bugs:
 - [A departed mount delays the space of deleted files (open)](bug-departed-mount-delays-free-space.md)
 - [One failing item blocked its maintenance queue](bug-failing-item-blocks-maintenance.md)
 - [link failed beside an unlink of another name](bug-link-count.md)
+- [`mkdir` inherited a group that had been replaced](bug-mkdir-inherits-replaced-group.md)
 - [Root of a user namespace lost a set-group-ID bit that ext4 keeps](bug-namespace-root-drops-set-group-id.md)
 - [A new owner got EPERM from fchmod on an older descriptor](bug-new-owner-descriptor.md)
 - [A directory was stale after its own mount's chmod](bug-own-chmod-is-stale.md)

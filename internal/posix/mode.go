@@ -21,6 +21,14 @@ func InheritGroup(directory, child *metapb.Attributes) {
 	}
 }
 
+// GetGroupInheritance returns the values of directory on which InheritGroup depends.
+func GetGroupInheritance(directory *metapb.Attributes) *metapb.GroupInheritance {
+	if directory.Mode&syscall.S_ISGID == 0 {
+		return &metapb.GroupInheritance{}
+	}
+	return &metapb.GroupInheritance{IsSetGroupId: true, Gid: directory.Gid}
+}
+
 // ClearPrivileges returns mode without the bits that a write or a change of owner clears.
 func ClearPrivileges(mode uint32) uint32 {
 	if mode&syscall.S_IXGRP != 0 {

@@ -25,6 +25,8 @@ type Backend interface {
 	SessionID() volume.SessionID
 	// GetRoot returns the highest directory that the client can read.
 	GetRoot() volume.InodeID
+	// GetClusterVersion returns a version that every shard has reached.
+	GetClusterVersion() volume.ClusterVersion
 	// PeekEntry returns the entry that name was last seen to hold, which may be stale. It does no I/O.
 	PeekEntry(name Name) (entry *metapb.DirectoryEntry, isKnown bool)
 	// PeekAttributes returns the last seen attributes of inode, which may be stale, or nil. It does no I/O.

@@ -40,7 +40,7 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 	if inode.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		return c.makeDirectory(ctx, name, template, inode.Shard)
 	}
-	return c.createInode(ctx, name, template, placement{shard: name.Directory.Shard()})
+	return c.createInode(ctx, name, template, placement{shard: name.Directory.Shard()}, nil)
 }
 
 // makeDirectory places the directory again if other clients' siblings have overtaken it. forcedShard may be nil.
@@ -61,11 +61,7 @@ func (c *Coordinator) makeDirectory(ctx context.Context, name Name, template *me
 		if forcedShard != nil {
 			chosen = placement{shard: *forcedShard}
 		}
-		// Only the parent's shard can read the parent at apply.
-		if chosen.shard != name.Directory.Shard() {
-			posix.InheritGroup(parent, attempt)
-		}
-		created, err := c.createInode(ctx, name, attempt, chosen)
+		created, err := c.createInode(ctx, name, attempt, chosen, parent)
 		if chosen.siblingLimit == 0 || !errors.Is(err, syscall.EXDEV) {
 			return created, err
 		}
@@ -73,13 +69,32 @@ func (c *Coordinator) makeDirectory(ctx context.Context, name Name, template *me
 	}
 }
 
-func (c *Coordinator) createInode(ctx context.Context, name Name, template *metapb.Attributes, chosen placement) (*metapb.Attributes, error) {
+// createInode plans its first attempt from parent, which may be nil.
+func (c *Coordinator) createInode(ctx context.Context, name Name, template *metapb.Attributes, chosen placement, parent *metapb.Attributes) (*metapb.Attributes, error) {
 	id, err := c.backend.NewInode(ctx, chosen.shard)
 	if err != nil {
 		return nil, err
 	}
 	template.Inode = uint64(id)
-	return c.addEntry(ctx, name, fact{inode: id, fileType: template.Mode & syscall.S_IFMT}, template, chosen.siblingLimit)
+	return c.addEntry(ctx, name, fact{inode: id, fileType: template.Mode & syscall.S_IFMT}, func() (_ *metapb.Transaction, err error) {
+		transaction := &metapb.Transaction{NewInode: template, SiblingLimit: uint32(chosen.siblingLimit)}
+		if chosen.shard == name.Directory.Shard() {
+			return transaction, nil
+		}
+		// Only the parent's shard can read the parent at apply, so it checks what the plan has copied.
+		if parent == nil {
+			if parent, err = c.backend.GetAttributes(ctx, name.Directory); err != nil {
+				return nil, convertStale(err)
+			}
+		}
+		transaction.NewInode = template.CloneVT()
+		posix.InheritGroup(parent, transaction.NewInode)
+		if c.backend.GetClusterVersion().ChecksGroupInheritance() {
+			transaction.GroupInheritance = posix.GetGroupInheritance(parent)
+		}
+		parent = nil
+		return transaction, nil
+	})
 }
 
 // convertStale turns the error of reading a removed directory into that of changing one.
@@ -95,17 +110,24 @@ func (c *Coordinator) Link(ctx context.Context, inode volume.InodeID, fileType u
 	if err := checkNames(name); err != nil {
 		return nil, err
 	}
-	return c.addEntry(ctx, name, fact{inode: inode, fileType: fileType & syscall.S_IFMT}, nil, 0)
+	return c.addEntry(ctx, name, fact{inode: inode, fileType: fileType & syscall.S_IFMT}, func() (*metapb.Transaction, error) {
+		return &metapb.Transaction{}, nil
+	})
 }
 
-func (c *Coordinator) addEntry(ctx context.Context, name Name, added fact, template *metapb.Attributes, siblingLimit int) (*metapb.Attributes, error) {
+// addEntry adds its step to a result of newTransaction in each attempt.
+func (c *Coordinator) addEntry(ctx context.Context, name Name, added fact, newTransaction func() (*metapb.Transaction, error)) (*metapb.Attributes, error) {
 	inodes, err := c.run(ctx, func(v *view) (plan, error) {
 		target := v.getCachedEntry(name)
 		if target.isPresent() {
 			return planResult(syscall.EEXIST, target), nil
 		}
-		steps := []*metapb.EntryStep{target.replaceBy(added)}
-		return plan{transaction: &metapb.Transaction{Entries: steps, NewInode: template, SiblingLimit: uint32(siblingLimit)}}, nil
+		transaction, err := newTransaction()
+		if err != nil {
+			return plan{}, err
+		}
+		transaction.Entries = []*metapb.EntryStep{target.replaceBy(added)}
+		return plan{transaction: transaction}, nil
 	})
 	if err != nil {
 		return nil, err

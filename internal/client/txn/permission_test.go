@@ -2,10 +2,13 @@ package txn_test
 
 import (
 	"context"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/client/txn"
@@ -117,4 +120,34 @@ func TestApprovedInodeIsExempt(t *testing.T) {
 		_, err := f.user.Coordinator.Unlink(txn.WithCaller(f.Context(), &metapb.Caller{Uid: callerUID, ApprovedInodes: []uint64{uint64(approved)}}), name)
 		require.NoError(f, err)
 	})
+}
+
+func TestMkdirInOtherShardInheritsTheGroupThatApplyMeets(t *testing.T) {
+	for name, test := range map[string]struct {
+		mode, expectedMode, expectedGID uint32
+		change                          *metapb.AttributeChange
+	}{
+		"new group":   {syscall.S_ISGID, syscall.S_ISGID, 51, &metapb.AttributeChange{Gid: new(uint32(51))}},
+		"bit cleared": {syscall.S_ISGID, 0, 7, &metapb.AttributeChange{Mode: new(uint32(0o777))}},
+		"bit set":     {0, syscall.S_ISGID, callerGroup, &metapb.AttributeChange{Mode: new(uint32(syscall.S_ISGID | 0o777))}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runPermissionTest(t, func(f *permissionFixture) {
+				parent := f.create(newName(volume.RootInode, "parent"), syscall.S_IFDIR|test.mode|0o777, 0, 0)
+				f.user.Intercept = func(volume.ShardID, *metapb.NamespaceOperation) time.Duration { return time.Second }
+				var changer sync.WaitGroup
+				defer changer.Wait()
+				changer.Go(func() {
+					time.Sleep(time.Second / 2)
+					_, err := f.admin.ApplyChain([]*metapb.Write{{Inode: uint64(parent), Attributes: test.change}})
+					assert.NoError(f, err)
+				})
+				child := txn.NewInode{Mode: syscall.S_IFDIR | 0o755, GID: 7, Shard: new(volume.ShardID(1))}
+				created, err := f.user.Coordinator.Create(f.Context(), newName(parent, "child"), child)
+				require.NoError(f, err)
+				assert.Equal(f, test.expectedGID, created.Gid)
+				assert.Equal(f, test.expectedMode, created.Mode&syscall.S_ISGID)
+			})
+		})
+	}
 }

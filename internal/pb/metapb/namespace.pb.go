@@ -2095,9 +2095,12 @@ type Transaction struct {
 	Reservation uint64 `protobuf:"varint,32,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// The label of the directories that change, and of the inodes that get an entry. Each participant checks its own inodes.
 	// Needs cluster version 4.
-	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tenant uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// What new_inode has inherited from a directory in another shard. That shard answers EAGAIN if
+	// the directory passes on something else by now. Needs cluster version 5.
+	GroupInheritance *GroupInheritance `protobuf:"bytes,51,opt,name=group_inheritance,json=groupInheritance,proto3" json:"group_inheritance,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -2214,6 +2217,67 @@ func (x *Transaction) GetTenant() uint64 {
 	return 0
 }
 
+func (x *Transaction) GetGroupInheritance() *GroupInheritance {
+	if x != nil {
+		return x.GroupInheritance
+	}
+	return nil
+}
+
+// GroupInheritance is what a directory passes on to a new inode.
+type GroupInheritance struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	IsSetGroupId bool                   `protobuf:"varint,1,opt,name=is_set_group_id,json=isSetGroupId,proto3" json:"is_set_group_id,omitempty"`
+	// 0 unless is_set_group_id.
+	Gid           uint32 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupInheritance) Reset() {
+	*x = GroupInheritance{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupInheritance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupInheritance) ProtoMessage() {}
+
+func (x *GroupInheritance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupInheritance.ProtoReflect.Descriptor instead.
+func (*GroupInheritance) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GroupInheritance) GetIsSetGroupId() bool {
+	if x != nil {
+		return x.IsSetGroupId
+	}
+	return false
+}
+
+func (x *GroupInheritance) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
 type PathCheck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -2225,7 +2289,7 @@ type PathCheck struct {
 
 func (x *PathCheck) Reset() {
 	*x = PathCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2301,7 @@ func (x *PathCheck) String() string {
 func (*PathCheck) ProtoMessage() {}
 
 func (x *PathCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2314,7 @@ func (x *PathCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathCheck.ProtoReflect.Descriptor instead.
 func (*PathCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PathCheck) GetDirectory() uint64 {
@@ -2285,7 +2349,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2361,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2374,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -2350,7 +2414,7 @@ type EntryStep struct {
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2426,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2439,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -2437,7 +2501,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2513,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2526,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -2490,7 +2554,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2566,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2579,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -2546,7 +2610,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2622,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2635,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
@@ -2602,7 +2666,7 @@ type ObservedEntry struct {
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2678,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2691,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -2682,7 +2746,7 @@ type NamespaceResult struct {
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2758,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2771,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -2790,7 +2854,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2866,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2879,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -2836,7 +2900,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2912,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2925,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -2894,7 +2958,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2970,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +2983,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -2981,7 +3045,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3057,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3070,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -3086,7 +3150,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3162,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3175,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -3196,7 +3260,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3272,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3285,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -3273,7 +3337,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3349,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3362,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -3390,7 +3454,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3466,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3479,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -3446,7 +3510,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3522,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3535,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -3515,7 +3579,7 @@ type Rewrite struct {
 
 func (x *Rewrite) Reset() {
 	*x = Rewrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3591,7 @@ func (x *Rewrite) String() string {
 func (*Rewrite) ProtoMessage() {}
 
 func (x *Rewrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3604,7 @@ func (x *Rewrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewrite.ProtoReflect.Descriptor instead.
 func (*Rewrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Rewrite) GetInode() uint64 {
@@ -3578,7 +3642,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3654,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3667,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Survey) GetItem() *QueueItem {
@@ -3640,7 +3704,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3716,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3729,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -3742,7 +3806,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3818,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3831,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -3949,7 +4013,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4025,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4038,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -4022,7 +4086,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4098,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4111,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -4125,7 +4189,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4201,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4214,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -4189,7 +4253,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4265,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4278,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -4267,7 +4331,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4343,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4356,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -4346,7 +4410,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4422,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4435,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Waiter) GetPosition() uint64 {
@@ -4423,7 +4487,7 @@ type Claimant struct {
 
 func (x *Claimant) Reset() {
 	*x = Claimant{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4499,7 @@ func (x *Claimant) String() string {
 func (*Claimant) ProtoMessage() {}
 
 func (x *Claimant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4512,7 @@ func (x *Claimant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claimant.ProtoReflect.Descriptor instead.
 func (*Claimant) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{47}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Claimant) GetPreparing() *TransactionID {
@@ -4489,7 +4553,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4565,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4578,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{48}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -4540,7 +4604,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4616,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4629,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{49}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -4785,7 +4849,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x04 \x01(\bR\tisRemoval\x12)\n" +
-	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\x84\x04\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\xce\x04\n" +
 	"\vTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.kivo.meta.EntryStepR\aentries\x122\n" +
@@ -4800,7 +4864,11 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"is_ordered\x18\x1e \x01(\bR\tisOrdered\x12%\n" +
 	"\x0eis_reservation\x18\x1f \x01(\bR\risReservation\x12 \n" +
 	"\vreservation\x18  \x01(\x04R\vreservation\x12\x16\n" +
-	"\x06tenant\x182 \x01(\x06R\x06tenant\"S\n" +
+	"\x06tenant\x182 \x01(\x06R\x06tenant\x12H\n" +
+	"\x11group_inheritance\x183 \x01(\v2\x1b.kivo.meta.GroupInheritanceR\x10groupInheritance\"K\n" +
+	"\x10GroupInheritance\x12%\n" +
+	"\x0fis_set_group_id\x18\x01 \x01(\bR\fisSetGroupId\x12\x10\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"S\n" +
 	"\tPathCheck\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -5047,7 +5115,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
@@ -5073,39 +5141,40 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*ConfirmUpload)(nil),          // 21: kivo.meta.ConfirmUpload
 	(*SetXattr)(nil),               // 22: kivo.meta.SetXattr
 	(*Transaction)(nil),            // 23: kivo.meta.Transaction
-	(*PathCheck)(nil),              // 24: kivo.meta.PathCheck
-	(*TransactionID)(nil),          // 25: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 26: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 27: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 28: kivo.meta.Resolution
-	(*Batch)(nil),                  // 29: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 30: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 31: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 32: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 33: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 34: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 35: kivo.meta.Usage
-	(*QueueItem)(nil),              // 36: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 37: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 38: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 39: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 40: kivo.meta.Merge
-	(*Rewrite)(nil),                // 41: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 42: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 43: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 44: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 45: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 46: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 47: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 48: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 49: kivo.meta.KeyClaim
-	(*Waiter)(nil),                 // 50: kivo.meta.Waiter
-	(*Claimant)(nil),               // 51: kivo.meta.Claimant
-	(*KeyLock)(nil),                // 52: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 53: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 54: kivo.meta.WriteFence
-	(*TenantConflict)(nil),         // 55: kivo.meta.TenantConflict
-	(*LastWrite)(nil),              // 56: kivo.meta.LastWrite
+	(*GroupInheritance)(nil),       // 24: kivo.meta.GroupInheritance
+	(*PathCheck)(nil),              // 25: kivo.meta.PathCheck
+	(*TransactionID)(nil),          // 26: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 27: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 28: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 29: kivo.meta.Resolution
+	(*Batch)(nil),                  // 30: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 31: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 32: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 33: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 34: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 35: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 36: kivo.meta.Usage
+	(*QueueItem)(nil),              // 37: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 38: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 39: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 40: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 41: kivo.meta.Merge
+	(*Rewrite)(nil),                // 42: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 43: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 44: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 45: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 46: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 47: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 48: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 49: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 50: kivo.meta.KeyClaim
+	(*Waiter)(nil),                 // 51: kivo.meta.Waiter
+	(*Claimant)(nil),               // 52: kivo.meta.Claimant
+	(*KeyLock)(nil),                // 53: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 54: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 55: kivo.meta.WriteFence
+	(*TenantConflict)(nil),         // 56: kivo.meta.TenantConflict
+	(*LastWrite)(nil),              // 57: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -5117,8 +5186,8 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	21, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
 	22, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
 	23, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	28, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	29, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	29, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	30, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
 	12, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
 	11, // 12: kivo.meta.NamespaceOperation.keep_alive:type_name -> kivo.meta.KeepAlive
 	17, // 13: kivo.meta.Write.create:type_name -> kivo.meta.Create
@@ -5128,7 +5197,7 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	6,  // 17: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
 	16, // 18: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
 	14, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
-	54, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	55, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
 	17, // 21: kivo.meta.Write.lost_create:type_name -> kivo.meta.Create
 	18, // 22: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
 	5,  // 23: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
@@ -5137,74 +5206,75 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	20, // 26: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
 	9,  // 27: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
 	18, // 28: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	25, // 29: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	26, // 30: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	26, // 29: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	27, // 30: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
 	4,  // 31: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	27, // 32: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	28, // 32: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
 	18, // 33: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	24, // 34: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
-	25, // 35: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	10, // 36: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	23, // 37: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
-	8,  // 38: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	30, // 39: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	4,  // 40: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	31, // 41: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	55, // 42: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
-	34, // 43: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	4,  // 44: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	9,  // 45: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	7,  // 46: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 47: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	25, // 48: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	6,  // 49: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	37, // 50: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	25, // 51: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	28, // 52: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	39, // 53: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	36, // 54: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	6,  // 55: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	40, // 56: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	41, // 57: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	42, // 58: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	36, // 59: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	6,  // 60: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 61: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	7,  // 62: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	36, // 63: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	36, // 64: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 65: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	4,  // 66: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	37, // 67: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	45, // 68: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	56, // 69: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	56, // 70: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	56, // 71: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	15, // 72: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	56, // 73: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
-	5,  // 74: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	37, // 75: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	47, // 76: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	37, // 77: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	15, // 78: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	7,  // 79: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 80: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	23, // 81: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	5,  // 82: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	49, // 83: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	49, // 84: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
-	51, // 85: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
-	3,  // 86: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
-	25, // 87: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
-	53, // 88: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	25, // 89: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	33, // 90: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	32, // 91: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	91, // [91:92] is the sub-list for method output_type
-	90, // [90:91] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	25, // 34: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	24, // 35: kivo.meta.Transaction.group_inheritance:type_name -> kivo.meta.GroupInheritance
+	26, // 36: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	10, // 37: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	23, // 38: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	8,  // 39: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	31, // 40: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	4,  // 41: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	32, // 42: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	56, // 43: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
+	35, // 44: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	4,  // 45: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	9,  // 46: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	7,  // 47: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 48: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	26, // 49: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	6,  // 50: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	38, // 51: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	26, // 52: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	29, // 53: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	40, // 54: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	37, // 55: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	6,  // 56: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	41, // 57: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	42, // 58: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	43, // 59: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	37, // 60: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	6,  // 61: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 62: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	7,  // 63: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	37, // 64: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	37, // 65: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 66: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	4,  // 67: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	38, // 68: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	46, // 69: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	57, // 70: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	57, // 71: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	57, // 72: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	15, // 73: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
+	57, // 74: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
+	5,  // 75: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	38, // 76: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	48, // 77: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	38, // 78: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	15, // 79: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	7,  // 80: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 81: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	23, // 82: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	5,  // 83: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	50, // 84: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	50, // 85: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	52, // 86: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	3,  // 87: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
+	26, // 88: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	54, // 89: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	26, // 90: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	34, // 91: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	33, // 92: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	92, // [92:93] is the sub-list for method output_type
+	91, // [91:92] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -5227,14 +5297,14 @@ func file_internal_pb_metapb_namespace_proto_init() {
 	}
 	file_internal_pb_metapb_namespace_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_pb_metapb_namespace_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[42].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -288,6 +288,9 @@ func (s *stage) changeDirectories() syscall.Errno {
 		if s.exceedsSiblingLimit(directory) {
 			return syscall.EXDEV
 		}
+		if s.hasOutdatedGroup(directory) {
+			return syscall.EAGAIN
+		}
 		if s.created != nil {
 			posix.InheritGroup(directory.Attributes, s.created.Attributes)
 			s.created.Attributes.Tenant = directory.Attributes.Tenant
@@ -296,6 +299,17 @@ func (s *stage) changeDirectories() syscall.Errno {
 		s.directories = append(s.directories, directory)
 	}
 	return 0
+}
+
+// hasOutdatedGroup reports whether the new inode has inherited another group than parent passes on.
+// A later change of parent follows the transaction, whose intent blocks every read of the name and the listing.
+func (s *stage) hasOutdatedGroup(parent *inodeRecord) bool {
+	expected := s.transaction.GroupInheritance
+	if expected == nil || s.isResolving || !s.Version.ChecksGroupInheritance() {
+		return false
+	}
+	actual := posix.GetGroupInheritance(parent.Attributes)
+	return actual.IsSetGroupId != expected.IsSetGroupId || actual.Gid != expected.Gid
 }
 
 // exceedsSiblingLimit counts every intent on a name of parent as a subdirectory.

@@ -136,6 +136,9 @@ func (client *Client) GetAttributes(ctx context.Context, inode volume.InodeID) (
 // GetRoot implements txn.Backend.
 func (*Client) GetRoot() volume.InodeID { return volume.RootInode }
 
+// GetClusterVersion implements txn.Backend.
+func (*Client) GetClusterVersion() volume.ClusterVersion { return volume.LatestClusterVersion }
+
 // GetUsage implements txn.Backend.
 func (client *Client) GetUsage(_ context.Context, shard volume.ShardID) (*metapb.Usage, error) {
 	return namespace.GetUsage(client.volume.snapshot(shard)), nil
