@@ -374,6 +374,13 @@ Bugs:
 - [One large extended attribute stopped a whole backup](bug-large-xattr-stops-backup.md)
 - [Local copies of symbolic links and special files lost `security.capability`](bug-local-copy-loses-capability.md)
 - [Bulk commands changed the lower layer of an overlay](bug-overlay-bypass.md)
+- [A command deleted its source, repository or key](bug-command-deletes-its-input.md)
+- [A local copy became zeros after a crash, and later runs skipped it](bug-local-copy-is-not-durable.md)
+- [`--keep-existing` replaced a file that was saved during the restore](bug-restore-overwrites-new-local-file.md)
+- [A restore did not replace a file with missing chunks](bug-restore-keeps-unreadable-file.md)
+- [A repeated `restore --keep-existing` took its own unfinished work for the user's](bug-resumed-restore-keeps-unfinished-tree.md)
+- [`restore --delete` emptied a tenant whose root had been renamed](bug-restore-empties-renamed-tenant.md)
+- [A restore failed in a tenant that was more than half full](bug-restore-needs-quota-for-two-copies.md)
 - [A killed copy leaves a partial file (open)](bug-partial-file-after-sigkill.md)
 - [`kivo rm -r` failed with ENOTEMPTY for a directory that was moved out](bug-removal-reports-moved-directory.md)
 - [A backup was emptied when its source directory was replaced](bug-replaced-source-directory.md)

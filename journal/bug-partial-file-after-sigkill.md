@@ -13,6 +13,12 @@
 - **On a nearly full volume** a copy that does not fit fails, keeps the old file and leaves no name. A smaller one then failed too, for 50 to 80 s, presumably until the sweep
   took the uncommitted chunks. Version 2 also refused it at 25 s, and was not watched for longer.
 
+## A killed extraction
+
+Its staging directory stayed for good, since each run has its own. Now the next extraction to that destination removes those that have not changed for an hour.
+Age does not prove that a run is dead, so it renames the directory first: a paused run then fails, and cannot publish a tree that is half removed.
+Removing every leftover at once would fail concurrent extractions. It costs one listing by prefix. `TestExtractRemovesOnlyAbandonedStagingDirectories` shows it.
+
 ## Destinations without `O_TMPFILE`
 
 A process that writes by system calls to such a file system needs a name for its file, and runs no code after SIGKILL. So no fix exists in the command.

@@ -81,6 +81,11 @@ The exit status is 1 if any path failed.`,
 			if _, err := reader.Resolve(ctx, strings.TrimPrefix(arguments[1], transfer.VolumePrefix)); err != nil {
 				return fmt.Errorf("%q in backup %s: %w", arguments[1], reader.Name, err)
 			}
+			// The location of a bucket is no path, and is ignored.
+			transferOptions.InputPaths = []string{options.getLocation()}
+			if keyPath := options.getKeyPath(); keyPath != "" {
+				transferOptions.InputPaths = append(transferOptions.InputPaths, keyPath)
+			}
 			copyFiles := func() error {
 				if localPath != "" {
 					return transfer.ExtractBackup(ctx, reader, arguments[1], localPath, transferOptions, progress)

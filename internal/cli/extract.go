@@ -43,7 +43,9 @@ An entry that leaves DIRECTORY is an error, and nothing is written then. The cal
 				return err
 			}
 			defer file.Close()
-			archive.Input = file
+			archive.Input, options.InputPaths = file, []string{archive.Name}
+		} else {
+			options.InputPaths = []string{os.Stdin.Name()}
 		}
 		err := transfer.Extract(ctx, archive, arguments[1], options, progress)
 		if errors.Is(err, archivetree.ErrTooLarge) {

@@ -40,6 +40,11 @@ func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name 
 		value, err = json.Marshal(mountapi.Location{ConfigPath: options.ConfigPath, Region: options.Region, ClusterID: handler.inodes.ClusterID(), Inode: inode})
 	case name == mountapi.AncestorsAttribute:
 		value, err = handler.encodeAncestors(inode)
+	case name == mountapi.TenantRootAttribute:
+		var isRoot bool
+		if isRoot, err = handler.inodes.IsTenantRoot(handler.ctx, inode); err == nil && !isRoot {
+			err = unix.ENODATA
+		}
 	case name == mountapi.UnlockedAttribute:
 		if handler.files.locks.hasLocks() {
 			err = unix.EBUSY

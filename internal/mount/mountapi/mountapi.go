@@ -30,6 +30,9 @@ const (
 // DiscardedAttribute is empty and not listed. A query of its size succeeds only while the cluster refuses the mount because of a restore.
 const DiscardedAttribute = "system.kivo.discarded"
 
+// TenantRootAttribute is empty and not listed. Only the root of a tenant has it.
+const TenantRootAttribute = "system.kivo.tenant_root"
+
 // Location says to which cluster and inode a path inside a mount belongs.
 type Location struct {
 	// ConfigPath is the absolute path of the mount's client configuration.
@@ -84,6 +87,15 @@ func CheckUnlocked(path string) error {
 		return errors.New("a process holds a lock on the mount")
 	}
 	return err
+}
+
+// IsTenantRoot is [client.InodeClient.IsTenantRoot] for the directory at path. A mount of cluster version 4 reports none.
+func IsTenantRoot(path string) (bool, error) {
+	_, err := unix.Getxattr(path, TenantRootAttribute, nil)
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // IsDiscarded reports whether the mount at mountPoint is known to have seen changes that a restore has discarded.

@@ -53,7 +53,10 @@ func (t *transfer) describeNewInode(source *entry, mode uint32) client.NewInode 
 	return client.NewInode{Mode: source.getType() | mode, UID: expected.UID, GID: expected.GID, Device: source.Device}
 }
 
-var errNoACLs = errors.New("the volume has no access control lists")
+var (
+	errNoACLs   = errors.New("the volume has no access control lists")
+	errNoXattrs = errors.New("the destination's file system does not support them")
+)
 
 // checkACL fails for an inode whose copy has the mode only, and so may grant other access.
 func (e *entry) checkACL() error {
@@ -111,17 +114,24 @@ func (t *transfer) copyAttributes(ctx context.Context, source, current *entry) e
 	}
 	for name := range t.filterXattrs(current.Xattrs) {
 		if _, isExpected := expected.Xattrs[name]; !isExpected {
-			if err := current.parent.removeXattr(ctx, current, name); err != nil {
+			// A concurrent run may have removed it.
+			if err := current.parent.removeXattr(ctx, current, name); err != nil && !errors.Is(err, syscall.ENODATA) {
 				return err
 			}
 		}
 	}
+	var unsupportedNames []string
 	for name, value := range expected.Xattrs {
 		if currentValue, isPresent := current.Xattrs[name]; !isPresent || !bytes.Equal(currentValue, value) {
-			if err := current.parent.setXattr(ctx, current, name, value); err != nil {
+			if err := current.parent.setXattr(ctx, current, name, value); errors.Is(err, syscall.ENOTSUP) {
+				unsupportedNames = append(unsupportedNames, name)
+			} else if err != nil {
 				return fmt.Errorf("%w %q: %w", errXattrRefused, name, err)
 			}
 		}
+	}
+	if slices.Sort(unsupportedNames); len(unsupportedNames) > 0 {
+		t.reportFailure(ctx, source.getPath(), fmt.Errorf("it was copied without the extended attributes %q, because %w", unsupportedNames, errNoXattrs))
 	}
 	change.Mode, change.AccessTime, change.ModifyTime = new(expected.Mode&permissionBits), &expected.AccessTime, &expected.ModifyTime
 	return current.parent.setAttributes(ctx, current, change)

@@ -74,7 +74,7 @@ type backupDirectory struct {
 func (d *backupDirectory) getPath(name string) string                      { return d.path.getPath(name) }
 func (d *backupDirectory) getID() fileID                                   { return fileID{"backup", d.inode} }
 func (d *backupDirectory) isMountRoot() bool                               { return false }
-func (d *backupDirectory) listAncestors(context.Context) ([]fileID, error) { return nil, nil }
+func (d *backupDirectory) listAncestors(context.Context) (ancestry, error) { return ancestry{}, nil }
 func (d *backupDirectory) close()                                          {}
 
 func (d *backupDirectory) newEntry(name string, inode *backup.Inode) *entry {

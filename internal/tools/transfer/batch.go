@@ -27,10 +27,10 @@ func (t *transfer) isBatched(current item) bool {
 		return false
 	}
 	existing := current.existing
-	return existing == nil || !existing.IsDirectory() && volume.InodeID(existing.Inode).Shard() == volume.InodeID(parent.inode).Shard()
+	return existing == nil || !existing.IsDirectory() && t.checkNotInput(existing.id) == nil && volume.InodeID(existing.Inode).Shard() == volume.InodeID(parent.inode).Shard()
 }
 
-// copyBatch creates and verifies files of one directory. Those that meet another change are copied alone.
+// copyBatch creates and verifies files of one directory. Those that meet another change or a quota are copied alone.
 func (t *transfer) copyBatch(ctx context.Context, batch []item) {
 	var retries sync.WaitGroup
 	defer retries.Wait()
@@ -38,11 +38,14 @@ func (t *transfer) copyBatch(ctx context.Context, batch []item) {
 	var created []*entry
 	for index, result := range t.createSmallFiles(ctx, batch) {
 		switch current := batch[index]; {
-		case errors.Is(result.err, syscall.EAGAIN), errors.Is(result.err, syscall.EEXIST), errors.Is(result.err, errUnstable):
+		case errors.Is(result.err, syscall.EAGAIN), errors.Is(result.err, syscall.EEXIST), errors.Is(result.err, errUnstable), errors.Is(result.err, syscall.EDQUOT):
 			t.spawn(&retries, func() { t.copyAlone(ctx, current) })
 		case result.err != nil:
 			t.finishFile(ctx, current, nil, result.err)
 		default:
+			if current.existing != nil {
+				t.recordRelease()
+			}
 			t.recordChange(ActionCopy, current.parent, current.name)
 			t.progress.CopiedBytes.Add(current.source.Size)
 			copies, created = append(copies, current), append(created, result.entry)

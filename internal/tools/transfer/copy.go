@@ -1,11 +1,13 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -66,9 +68,12 @@ func (t *transfer) copySources(ctx context.Context, sources []operand, destinati
 	if err := t.checkCopies(ctx, sources, items, destinations[0]); err != nil {
 		return err
 	}
+	parent := items[0].parent
+	if err := cmp.Or(t.findOperandMarker(ctx, &items[0], destinations[0]), t.addLocalFileSystem(parent.directory)); err != nil {
+		return err
+	}
 	t.recordCanonicalPaths(ctx, sources)
 	t.progress.Scanned.Add(uint64(len(items)))
-	parent := items[0].parent
 	t.removeLeftovers(ctx, items)
 	for page := range slices.Chunk(items, pageSize) {
 		t.spawn(&parent.changes, func() { t.copyItems(ctx, parent, page) })
@@ -151,12 +156,18 @@ func (t *transfer) planCopiesInto(ctx context.Context, sources []operand, destin
 // checkCopies refuses operands that are probably a mistake, or whose copy would never end or destroy its source.
 func (t *transfer) checkCopies(ctx context.Context, sources []operand, items []item, destination operand) error {
 	parent := items[0].parent.directory
-	var ancestors []fileID
+	listAncestors := sync.OnceValues(func() (ancestry, error) { return parent.listAncestors(ctx) })
 	for index, current := range items {
 		source, existing := current.source, current.existing
+		var isIntoItself bool
 		var err error
-		if source.IsDirectory() && ancestors == nil {
-			if ancestors, err = parent.listAncestors(ctx); err != nil {
+		if source.IsDirectory() {
+			t.inputs[source.id] = sources[index].path
+			ancestors, err := listAncestors()
+			if err == nil {
+				isIntoItself, err = isInside(ctx, ancestors, source)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -165,7 +176,7 @@ func (t *transfer) checkCopies(ctx context.Context, sources []operand, items []i
 			err = fmt.Errorf("both are %w", errNoVolume)
 		case existing != nil && existing.id == source.id:
 			err = errors.New("they are the same file")
-		case slices.Contains(ancestors, source.id):
+		case isIntoItself:
 			err = errIntoItself
 		case existing != nil && existing.IsDirectory() != source.IsDirectory():
 			err = errors.New("only one of the two is a directory")
@@ -178,7 +189,10 @@ func (t *transfer) checkCopies(ctx context.Context, sources []operand, items []i
 			return fmt.Errorf("%q to %q: %w", sources[index].path, parent.getPath(current.name), err)
 		}
 	}
-	return nil
+	if t.DeletesExtras {
+		return t.checkInputPaths(ctx, parent, items[0].existing)
+	}
+	return t.checkInputPaths(ctx, parent, nil)
 }
 
 // checkTypeChange precedes the replacement of the non-directory existing by one of another type.
@@ -215,8 +229,8 @@ func (t *transfer) checkDeletion(ctx context.Context, source, destination operan
 	if err != nil {
 		return err
 	}
-	if slices.Contains(ancestors, destination.entry.id) {
-		return errors.New("the source is inside the destination, so --delete would remove it")
+	if err := refuseIfInside(ctx, ancestors, destination.entry, errors.New("the source is inside the destination, so --delete would remove it")); err != nil {
+		return err
 	}
 	if source.name == selfName || strings.HasSuffix(source.path, "/") {
 		return nil

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,11 @@ type target struct {
 	changes, subtrees sync.WaitGroup
 	// hasFiles is set once it, or an ancestor before its creation, has had a batch of files.
 	hasFiles atomic.Bool
+	// markers has those that an interrupted restore has left, by the name of their tree.
+	markers map[string]*marker
+	// isUnfinished is set if it or an ancestor has a marker, and hasFailedSubtree if a directory below it did not get its attributes.
+	isUnfinished     bool
+	hasFailedSubtree atomic.Bool
 }
 
 func (parent *target) waitForAll() {
@@ -43,6 +49,10 @@ type item struct {
 	links *linkGroup
 	// mustCopy is set if existing cannot serve as the copy, even if it matches.
 	mustCopy bool
+	// marker is set for the root of a tree that a restore has yet to finish.
+	marker *marker
+	// isKeptTree is set for a directory that existed before the run.
+	isKeptTree bool
 }
 
 // plannedDirectory stands for a directory that a dry run would create. Nothing but its path is used.
@@ -60,15 +70,25 @@ var errIntoItself = errors.New("cannot copy a directory into itself")
 func (t *transfer) startDirectory(ctx context.Context, current item) (err error) {
 	isNew := current.existing == nil || !current.existing.IsDirectory()
 	if isNew {
-		if current.existing, isNew, err = t.createDirectory(ctx, current); err != nil {
+		err = t.retryAfterRelease(ctx, current.parent.directory, func() (err error) {
+			isNew, err = t.createMarkedDirectory(ctx, &current)
+			return err
+		})
+		if err != nil {
+			current.parent.hasFailedSubtree.Store(true)
 			return err
 		}
 	}
+	current.isKeptTree = !isNew
 	if current.isOperand && current.existing != nil {
 		t.destinationRoots.Store(current.existing.id, nil)
 	}
 	t.spawn(&current.parent.subtrees, func() {
-		t.reportFailure(ctx, current.source.getPath(), errors.Join(t.fillDirectory(ctx, current, isNew), current.source.checkACL()))
+		err := t.fillDirectory(ctx, current, isNew)
+		if err != nil {
+			current.parent.hasFailedSubtree.Store(true)
+		}
+		t.reportFailure(ctx, current.source.getPath(), errors.Join(err, current.source.checkACL()))
 	})
 	return nil
 }
@@ -94,14 +114,24 @@ func (t *transfer) openTarget(ctx context.Context, current item) (*target, error
 	if current.existing == nil {
 		return &target{directory: plannedDirectory{path: displayPath(current.parent.getPath(current.name))}}, nil
 	}
+	if err := t.checkNotInput(current.existing.id); err != nil {
+		return nil, err
+	}
 	isChanged, err := t.makeWritable(ctx, current.existing)
 	if err != nil {
 		return nil, err
 	}
-	opened := &target{}
+	opened := &target{isUnfinished: current.marker != nil || current.parent.isUnfinished}
 	opened.isChanged.Store(isChanged)
-	opened.directory, err = current.existing.openDirectory(ctx)
-	return opened, err
+	if opened.directory, err = current.existing.openDirectory(ctx); err != nil {
+		return nil, err
+	}
+	// The entry of a mount point has another ID than the directory behind it.
+	if err := cmp.Or(t.checkNotInput(opened.getID()), t.addLocalFileSystem(opened.directory)); err != nil {
+		opened.close()
+		return nil, err
+	}
+	return opened, nil
 }
 
 // fillDirectory copies the entries of a directory, and then its attributes, since each new entry changes its time.
@@ -149,7 +179,7 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 	if isSwitched {
 		t.reportFailure(ctx, current.source.getPath(), t.checkListingComplete(ctx, &current, names))
 	}
-	isPresent := t.removeExtras(ctx, destination, present, names, isSwitched)
+	isPresent := t.removeExtras(ctx, destination, t.separateMarkers(destination, present, names), names, isSwitched)
 	for page := range slices.Chunk(names, pageSize) {
 		if ctx.Err() == nil {
 			t.spawn(&destination.changes, func() { t.copyPage(ctx, source, destination, page, isPresent) })
@@ -161,9 +191,25 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 	if destination.changes.Wait(); t.command != commandExtract || current.source.Mode&syscall.S_IRWXU != syscall.S_IRWXU {
 		destination.subtrees.Wait()
 	}
+	if err := t.finishDirectory(ctx, current, destination, isNew); err != nil {
+		return err
+	}
+	if destination.hasFailedSubtree.Load() {
+		current.parent.hasFailedSubtree.Store(true)
+	} else if current.marker != nil && ctx.Err() == nil {
+		return t.removeMarker(ctx, current.marker)
+	}
+	return nil
+}
 
+// finishDirectory gives destination the attributes of the source of current.
+func (t *transfer) finishDirectory(ctx context.Context, current item, destination *target, isNew bool) error {
+	// System calls would succeed after an interruption.
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if !isNew {
-		hasAttributes := t.KeepsExisting || !destination.isChanged.Load() && t.hasAttributes(current.existing, current.source)
+		hasAttributes := t.KeepsExisting && !destination.isUnfinished || !destination.isChanged.Load() && t.hasAttributes(current.existing, current.source)
 		return t.updateAttributes(ctx, current.source, current.existing, hasAttributes)
 	}
 	if !t.IsDryRun {
@@ -210,12 +256,13 @@ func (t *transfer) copyPage(ctx context.Context, source directory, destination *
 	items := make([]item, 0, len(names))
 	for index, found := range source.describeEntries(ctx, names) {
 		t.progress.Scanned.Add(1)
-		current := item{source: found.entry, parent: destination, name: names[index]}
+		current := item{source: found.entry, parent: destination, name: names[index], marker: destination.markers[names[index]]}
 		if isPresent[current.name] {
 			current.existing, found.err, existing = existing[0].entry, errors.Join(found.err, existing[0].err), existing[1:]
 		}
 		switch {
 		case found.err != nil:
+			destination.hasFailedSubtree.Store(true)
 			t.reportFailure(ctx, source.getPath(current.name), found.err)
 		case found.entry == nil:
 			t.reportFailure(ctx, source.getPath(current.name), errUnstable)
@@ -250,7 +297,7 @@ func (t *transfer) copyItems(ctx context.Context, destination *target, items []i
 			continue
 		}
 		current.mustCopy = t.command == commandCopy
-		switch isFurtherName := t.hardLinks.join(&current); {
+		switch isFurtherName := t.joinLinkGroup(ctx, &current); {
 		case isFurtherName || current.source.IsDirectory() && current.existing != nil:
 			dependents = append(dependents, current)
 		case current.source.IsDirectory():

@@ -1,6 +1,6 @@
 // Package transfer copies, synchronizes and removes trees in parallel, with many small files in each commit.
 //
-// A run keeps no state of its own. A file gets its name only when it is complete and has its
+// A run keeps no state of its own, apart from the markers of keep_existing.go. A file gets its name only when it is complete and has its
 // modification time, so a file whose size and time match the source is done. Running a
 // synchronization again therefore both resumes it and catches up.
 //
@@ -28,7 +28,8 @@
 //   - sync of a SOURCE that is a dangling or looping symbolic link. cp -r copies the link itself.
 //   - Removing ., .., or the root of the volume or of a mount.
 //   - A change in a read-only mount.
-//   - sync --delete whose source is inside the destination, also through a mount of a subdirectory.
+//   - sync --delete whose source is inside the destination, also through a mount of a subdirectory or of a tenant.
+//   - A destination inside a repository, and a repository, key or archive inside a destination that --delete or --replace would empty.
 //   - sync --delete shop plugins if plugins/shop exists and shop/shop does not, since rsync would mean plugins/shop. Write shop/ to
 //     confirm.
 //

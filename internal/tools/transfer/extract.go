@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/process/wait"
@@ -50,6 +51,14 @@ func Extract(ctx context.Context, archive Archive, destination string, options O
 		if err != nil {
 			return err
 		}
+		replaced, err := describeEntry(ctx, parent, name)
+		if err == nil {
+			err = t.checkInputPaths(ctx, parent, replaced)
+		}
+		if err != nil {
+			return err
+		}
+		t.removeAbandonedStagings(ctx, parent, name)
 		tree, err := archivetree.Read(ctx, archive.Input, archive.Options)
 		if err != nil {
 			return fmt.Errorf("%s: %w", archive.Name, err)
@@ -125,11 +134,34 @@ func checkExtractionTarget(ctx context.Context, archive Archive, parent director
 
 // publishTree gives the directory stagingName the name. If isReplacing, a former tree of that name gets stagingName.
 func publishTree(ctx context.Context, parent directory, stagingName, name string, isReplacing bool) error {
-	err := parent.rename(ctx, stagingName, name)
+	err := parent.rename(ctx, stagingName, name, 0)
 	if isReplacing && (errors.Is(err, syscall.ENOTEMPTY) || errors.Is(err, syscall.EEXIST)) {
 		return parent.exchange(ctx, stagingName, name)
 	}
 	return err
+}
+
+// abandonedStagingAge is the time without a change after which a staging directory counts as that of a killed run.
+var abandonedStagingAge = time.Hour
+
+// removeAbandonedStagings removes what killed extractions to name have left. Its failures are not those of the run.
+// It renames each tree first, so that a run that is only paused fails instead of publishing a part.
+func (t *transfer) removeAbandonedStagings(ctx context.Context, parent directory, name string) {
+	entries, _ := parent.listEntries(ctx, getTemporaryStem(name))
+	for _, child := range entries {
+		found, _ := describeEntry(ctx, parent, child.Name)
+		claimedName := getTemporaryStem(name) + rand.Text()
+		if found == nil || !found.IsDirectory() || time.Since(found.ChangeTime) < abandonedStagingAge || parent.rename(ctx, child.Name, claimedName, 0) != nil {
+			continue
+		}
+		options := Options{User: t.User, Parallelism: t.Parallelism, InputPaths: t.InputPaths}
+		_ = runCommand(ctx, commandExtract, options, &Progress{}, func(ctx context.Context, cleanup *transfer) error {
+			cleanup.inputs = t.inputs
+			cleanup.removeStaging(ctx, &target{directory: parent}, claimedName)
+			return nil
+		})
+		t.recordRelease()
+	}
 }
 
 // removeStaging removes the tree at stagingName, if there is one.

@@ -40,6 +40,9 @@ func (t *transfer) isReusable(ctx context.Context, current item) (bool, error) {
 		return mayReuse, nil
 	}
 	isSame, err := t.hasSameContent(ctx, current.source, current.existing)
+	if errors.Is(err, errUnreadableCopy) {
+		return false, nil // Its replacement repairs it.
+	}
 	if isSame && isRegular {
 		t.progress.Verified.Add(1)
 	}
@@ -92,6 +95,10 @@ func (t *transfer) finishFile(ctx context.Context, current item, copied *entry, 
 		group.source, group.copied, group.err = current.source, copied, err
 		close(group.done)
 	}
+	if t.isKeptAfter(err) {
+		t.progress.Unchanged.Add(1)
+		return
+	}
 	if err == nil {
 		err = current.source.checkACL()
 	}
@@ -105,11 +112,13 @@ func (t *transfer) copyAlone(ctx context.Context, current item) {
 	for attempt := 1; ; attempt++ {
 		// A symbolic link or special file has its content from the start.
 		isDirect := current.existing == nil && current.source.getType() != syscall.S_IFREG
-		err = t.publishInode(ctx, current, isDirect, func(name string) (err error) {
-			if copied, err = t.createCopy(ctx, current, name, attempt == maxAttemptCount); err == nil {
-				err = t.copyAttributes(ctx, current.source, copied)
-			}
-			return err
+		err = t.publishWithinQuota(ctx, current, func(isReplacement bool) error {
+			return t.publishInode(ctx, current, isDirect, func(name string) (err error) {
+				if copied, err = t.createCopy(ctx, current, name, attempt == maxAttemptCount, isReplacement); err == nil {
+					err = t.copyAttributes(ctx, current.source, copied)
+				}
+				return err
+			})
 		})
 		if t.command == commandImport || attempt == maxAttemptCount || !errors.Is(err, errUnstable) && !isAbsent(err) {
 			break
@@ -137,7 +146,8 @@ func (t *transfer) copyAlone(ctx context.Context, current item) {
 }
 
 // createCopy creates the copy under name, without its final attributes. If acceptsGrowth, the source may be appended to meanwhile.
-func (t *transfer) createCopy(ctx context.Context, current item, name string, acceptsGrowth bool) (_ *entry, err error) {
+// If isReplacement, the copy is in a volumeDirectory, and needs quota only for its growth over current.existing.
+func (t *transfer) createCopy(ctx context.Context, current item, name string, acceptsGrowth, isReplacement bool) (_ *entry, err error) {
 	source, initial := current.source, t.describeNewInode(current.source, 0o600)
 	if source.getType() != syscall.S_IFREG {
 		var symlinkTarget string
@@ -159,6 +169,11 @@ func (t *transfer) createCopy(ctx context.Context, current item, name string, ac
 	}
 	defer writer.close()
 	size := int64(source.Size)
+	if isReplacement {
+		if err := writer.(volumeWriter).handle.ExtendReplacement(ctx, size, int64(current.existing.Size)); err != nil {
+			return nil, err
+		}
+	}
 	if acceptsGrowth {
 		size, err = t.copyStablePrefix(ctx, reader, writer, source)
 	} else if err = t.copyContent(ctx, reader, writer, size); err == nil {

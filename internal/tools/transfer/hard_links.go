@@ -36,9 +36,6 @@ func (table *hardLinkTable) join(current *item) (isFurtherName bool) {
 	}
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	if table.groups == nil {
-		table.groups, table.isTaken = map[fileID]*linkGroup{}, map[fileID]bool{}
-	}
 	if current.links, isFurtherName = table.groups[source.id]; !isFurtherName {
 		current.links = &linkGroup{done: make(chan struct{})}
 		table.groups[source.id] = current.links
@@ -52,10 +49,27 @@ func (table *hardLinkTable) join(current *item) (isFurtherName bool) {
 	return isFurtherName
 }
 
+// addFinishedGroup makes copied the inode of the names of source that the run has yet to reach, unless either is in a group.
+func (table *hardLinkTable) addFinishedGroup(source, copied *entry) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if table.groups[source.id] == nil && !table.isTaken[copied.id] {
+		group := &linkGroup{done: make(chan struct{}), source: source, copied: copied}
+		close(group.done)
+		table.groups[source.id], table.isTaken[copied.id] = group, true
+	}
+}
+
 // linkFile gives the copy of a file a further name.
 func (t *transfer) linkFile(ctx context.Context, current item) error {
 	group := current.links
-	if <-group.done; group.err != nil {
+	// The first name went to another program's file, so no copy exists.
+	if <-group.done; t.isKeptAfter(group.err) {
+		current.links = nil
+		t.copyAlone(ctx, current)
+		return nil
+	}
+	if group.err != nil {
 		return fmt.Errorf("another name of the file failed: %w", group.err)
 	}
 	// Only the volume never reuses an inode number. Elsewhere a different ctime may mean a different file.
@@ -71,6 +85,10 @@ func (t *transfer) linkFile(ctx context.Context, current item) error {
 	if errors.Is(err, syscall.EXDEV) && t.command == commandRestore {
 		current.links = nil
 		t.copyAlone(ctx, current)
+		return nil
+	}
+	if t.isKeptAfter(err) {
+		t.progress.Unchanged.Add(1)
 		return nil
 	}
 	if err == nil {

@@ -82,27 +82,37 @@ func (d *localDirectory) getChildPath(name string) string { return d.getProcPath
 // listAncestors ends early at a directory that the user cannot search, since no walk from above passes that.
 // It also ends at one that has been moved out of its bind mount, where ".." fails with ENOENT.
 // ".." leaves a Kivo mount at its root, so the mount reports the directories of the volume above that.
-func (d *localDirectory) listAncestors(ctx context.Context) ([]fileID, error) {
-	ancestors := []fileID{d.id}
+func (d *localDirectory) listAncestors(ctx context.Context) (ancestors ancestry, err error) {
 	parent, parentErr := openLocalDirectory(d, "..", 0)
 	if parentErr == nil {
 		defer parent.close()
 	} else if !errors.Is(parentErr, os.ErrPermission) && !errors.Is(parentErr, syscall.ENOENT) {
-		return nil, parentErr
+		return ancestors, parentErr
 	}
 	isTop := parentErr != nil || parent.id == d.id && parent.mountID == d.mountID
-	if d.isInVolume && (d.isRoot || isTop) {
-		inodes, err := mountapi.ListAncestors(d.getProcPath())
-		if err != nil {
-			return nil, d.wrapError("list the ancestors of", selfName, err)
+	if !isTop {
+		if ancestors, err = parent.listAncestors(ctx); err != nil {
+			return ancestors, err
 		}
-		ancestors = appendFileIDs(ancestors, d.id.fileSystem, inodes)
 	}
-	if isTop {
-		return ancestors, nil
+	switch ancestors.ids = append(ancestors.ids, d.id); {
+	case !d.isRoot && !isTop:
+	case !d.isInVolume:
+		ancestors.boundaries = append(ancestors.boundaries, d.id)
+	default:
+		var inodes []client.Inode
+		inodes, err = mountapi.ListAncestors(d.getProcPath())
+		ancestors.addVolumeAncestors(d.id.fileSystem, inodes)
 	}
-	above, err := parent.listAncestors(ctx)
-	return append(above, ancestors...), err
+	return ancestors, d.wrapError("list the ancestors of", selfName, err)
+}
+
+func (d *localDirectory) isTenantRoot(context.Context) (bool, error) {
+	if !d.isInVolume {
+		return false, nil
+	}
+	isRoot, err := mountapi.IsTenantRoot(d.getProcPath())
+	return isRoot, d.wrapError("stat", selfName, err)
 }
 
 func (d *localDirectory) listEntries(_ context.Context, prefix string) ([]client.DirectoryEntry, error) {
@@ -171,7 +181,7 @@ func (d *localDirectory) openChild(name string, flags int) (*localFile, error) {
 	if err != nil {
 		return nil, d.wrapError("open", name, err)
 	}
-	return &localFile{os.NewFile(uintptr(number), d.getPath(name))}, nil
+	return &localFile{os.NewFile(uintptr(number), d.getPath(name)), d.isInVolume}, nil
 }
 
 func (d *localDirectory) readLink(_ context.Context, symlink *entry) (string, error) {
@@ -234,8 +244,19 @@ func (d *localDirectory) link(_ context.Context, file *entry, name string) error
 	}))
 }
 
-func (d *localDirectory) rename(_ context.Context, oldName, newName string) error {
-	return d.wrapError("replace", newName, unix.Renameat(int(d.descriptor), oldName, int(d.descriptor), newName))
+func (d *localDirectory) rename(_ context.Context, oldName, newName string, flags client.RenameFlags) error {
+	number := int(d.descriptor)
+	if flags == 0 {
+		return d.wrapError("replace", newName, unix.Renameat(number, oldName, number, newName))
+	}
+	err := unix.Renameat2(number, oldName, number, newName, unix.RENAME_NOREPLACE)
+	// NFS refuses the flag. A link replaces no name either.
+	if errors.Is(err, syscall.EINVAL) {
+		if err = unix.Linkat(number, oldName, number, newName, 0); err == nil {
+			err = unix.Unlinkat(number, oldName, 0)
+		}
+	}
+	return d.wrapError("create", newName, err)
 }
 
 func (d *localDirectory) exchange(_ context.Context, firstName, secondName string) error {
@@ -264,10 +285,9 @@ func (d *localDirectory) setAttributes(_ context.Context, child *entry, change c
 	}))
 }
 
-// setXattr does nothing on a file system without extended attributes.
 func (d *localDirectory) setXattr(_ context.Context, child *entry, name string, value []byte) error {
 	return d.wrapError("set extended attribute "+name+" of", child.name, runOnInode(d.descriptor, child.name, child, func(procPath string) error {
-		return ignoreUnsupported(unix.Setxattr(procPath, name, value, 0))
+		return unix.Setxattr(procPath, name, value, 0)
 	}))
 }
 

@@ -19,7 +19,10 @@ import (
 )
 
 // localFile implements fileReader and fileWriter.
-type localFile struct{ *os.File }
+type localFile struct {
+	*os.File
+	isInVolume bool
+}
 
 func (file *localFile) readRange(_ context.Context, buffer []byte, offset int64) error {
 	_, err := file.ReadAt(buffer, offset)
@@ -55,8 +58,14 @@ func (file *localFile) writeRange(_ context.Context, data []byte, offset int64) 
 	return err
 }
 
+// finish makes the data durable before the file gets its name. Otherwise a crash could leave zeros with the size and time of the source.
 func (file *localFile) finish(_ context.Context, size int64) error {
-	return cmp.Or(file.Truncate(size), file.Close())
+	err := file.Truncate(size)
+	// In a Kivo mount, close saves the file.
+	if err == nil && !file.isInVolume {
+		err = file.Sync()
+	}
+	return cmp.Or(err, file.Close())
 }
 
 func (file *localFile) close() { _ = file.Close() } // finish has reported the errors of writes.

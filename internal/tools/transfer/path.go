@@ -51,11 +51,7 @@ func (t *transfer) openPath(ctx context.Context, path string, isChanged bool) (o
 }
 
 func (t *transfer) newVolumeAccess(connection *client.Client) *volumeAccess {
-	access := &volumeAccess{inodes: connection.Inodes(), load: &t.load, user: t.User}
-	if t.KeepsExisting {
-		access.renameFlags = client.RenameNoReplace
-	}
-	return access
+	return &volumeAccess{inodes: connection.Inodes(), load: &t.load, user: t.User}
 }
 
 func (t *transfer) openVolumePath(ctx context.Context, path string) (*volumeDirectory, error) {
@@ -116,7 +112,8 @@ func (t *transfer) bypassMount(ctx context.Context, local *localDirectory, isCha
 		return nil, false, fmt.Errorf("the configuration is of cluster %s, and the mount of cluster %s", clusterID, location.ClusterID)
 	}
 	// Programs expect to see the unsaved changes of their own mount. A mount that has lost a lock fails this, and is not bypassed.
-	if err := mountapi.CommitBuffered(local.getProcPath()); err != nil {
+	// One with a read-only certificate has no changes.
+	if err := mountapi.CommitBuffered(local.getProcPath()); err != nil && (isChanged || !errors.Is(err, syscall.EROFS)) {
 		return nil, false, err
 	}
 	opened = t.newVolumeAccess(connection).openDirectory(string(local.displayPath), location.Inode)

@@ -46,6 +46,11 @@ func findLeftovers(entries []client.DirectoryEntry, names []string) []client.Dir
 // If isDirect, it tries the final name first.
 func (t *transfer) publishInode(ctx context.Context, current item, isDirect bool, create func(name string) error) error {
 	parent := current.parent
+	if current.existing != nil {
+		if err := t.checkNotInput(current.existing.id); err != nil {
+			return err
+		}
+	}
 	if parent.isChanged.Store(true); t.IsDryRun {
 		return t.freeName(ctx, current)
 	}
@@ -60,7 +65,10 @@ func (t *transfer) publishInode(ctx context.Context, current item, isDirect bool
 		err = t.freeName(ctx, current)
 	}
 	if err == nil {
-		err = parent.rename(ctx, temporaryName, current.name)
+		err = parent.rename(ctx, temporaryName, current.name, t.getRenameFlags())
+	}
+	if err == nil && current.existing != nil {
+		t.recordRelease()
 	}
 	if err != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)

@@ -12,7 +12,10 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
-var errMountRoot = errors.New("refusing to remove the root of a volume or mount")
+var (
+	errMountRoot  = errors.New("refusing to remove the root of a volume or mount")
+	errTenantRoot = errors.New("refusing to empty the root of a tenant, which cannot be removed: rename it, or delete the tenant")
+)
 
 // Remove removes paths of a volume, as rm does.
 func Remove(ctx context.Context, paths []string, options Options, progress *Progress) error {
@@ -105,11 +108,18 @@ func (t *transfer) openForRemoval(ctx context.Context, parent directory, child c
 }
 
 func (t *transfer) removeFiles(ctx context.Context, parent directory, files []client.DirectoryEntry) (isRemoved bool) {
+	isRemoved = true
+	files = slices.DeleteFunc(slices.Clone(files), func(file client.DirectoryEntry) bool {
+		err := t.checkFileNotInput(ctx, parent, file)
+		if err != nil {
+			isRemoved = t.finishRemoval(ctx, parent, file.Name, err) && isRemoved
+		}
+		return err != nil
+	})
 	failures := make([]error, len(files))
-	if !t.IsDryRun {
+	if !t.IsDryRun && len(files) > 0 {
 		failures = parent.unlinkFiles(ctx, files)
 	}
-	isRemoved = true
 	for index, file := range files {
 		isRemoved = t.finishRemoval(ctx, parent, file.Name, failures[index]) && isRemoved
 	}
@@ -123,8 +133,8 @@ func (t *transfer) removeTree(ctx context.Context, parent directory, name string
 		return t.finishRemoval(ctx, parent, name, err)
 	}
 	defer opened.close()
-	if opened.isMountRoot() {
-		return t.finishRemoval(ctx, parent, name, errMountRoot)
+	if err := t.checkTreeRemovable(ctx, opened); err != nil {
+		return t.finishRemoval(ctx, parent, name, err)
 	}
 	children, err := opened.listEntries(ctx, "")
 	if err == nil && !t.removeEntries(ctx, &target{directory: opened}, children) {
@@ -137,6 +147,21 @@ func (t *transfer) removeTree(ctx context.Context, parent directory, name string
 		}
 	}
 	return t.finishRemoval(ctx, parent, name, err)
+}
+
+// checkTreeRemovable precedes the removal of the entries of opened. Only rm, whose operands name what it removes, empties a tenant.
+func (t *transfer) checkTreeRemovable(ctx context.Context, opened directory) error {
+	if opened.isMountRoot() {
+		return errMountRoot
+	}
+	if err := t.checkNotInput(opened.getID()); err != nil || t.command == commandRemove {
+		return err
+	}
+	isTenantRoot, err := opened.isTenantRoot(ctx)
+	if isTenantRoot {
+		return errTenantRoot
+	}
+	return err
 }
 
 // finishRemoval records the outcome for name, and reports whether it is gone. Another client may have removed it first.

@@ -118,16 +118,24 @@ func (t *transfer) restoreParents(ctx context.Context, resolve sourceResolver, d
 	if err != nil {
 		return err
 	}
+	// No later run sets the attributes of a parent, so they precede its name. The next run reuses the temporary name.
 	name := path.Base(directoryPath)
-	created, isNew, err := t.createDirectory(ctx, item{source: source.entry, parent: &target{directory: parent}, name: name})
-	if err != nil || !isNew {
-		return err
+	temporaryName := getMarkerName(name) + "-parent"
+	created, _, err := t.createDirectory(ctx, item{source: source.entry, parent: &target{directory: parent}, name: temporaryName})
+	if err == nil {
+		err = t.copyAttributes(ctx, source.entry, created)
 	}
-	t.recordChange(ActionCopy, parent, name)
-	return t.copyAttributes(ctx, source.entry, created)
-}
-
-// isKept reports whether Options.KeepsExisting leaves the destination of current as it is.
-func (t *transfer) isKept(current item) bool {
-	return t.KeepsExisting && current.existing != nil && (!current.existing.IsDirectory() || !current.source.IsDirectory())
+	if err == nil {
+		err = parent.rename(ctx, temporaryName, name, client.RenameNoReplace)
+	}
+	if errors.Is(err, syscall.EEXIST) {
+		err = parent.removeDirectory(ctx, temporaryName)
+	} else if err == nil {
+		t.recordChange(ActionCopy, parent, name)
+	}
+	// A concurrent restore has renamed or removed the temporary directory.
+	if isAbsent(err) {
+		_, err = t.openPath(ctx, VolumePrefix+directoryPath, true)
+	}
+	return err
 }

@@ -40,7 +40,7 @@ func (d *snapshotDirectory) wrapError(operation, name string, err error) error {
 }
 
 // listAncestors returns none, since no destination is among them.
-func (d *snapshotDirectory) listAncestors(context.Context) ([]fileID, error) { return nil, nil }
+func (d *snapshotDirectory) listAncestors(context.Context) (ancestry, error) { return ancestry{}, nil }
 
 func (d *snapshotDirectory) listEntries(ctx context.Context, prefix string) ([]client.DirectoryEntry, error) {
 	entries, err := d.snapshot.ListDirectory(ctx, d.inode)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -54,6 +55,8 @@ type Options struct {
 	Connect ConnectFunc
 	// User, if not nil, is the unprivileged user of this process, whose permissions then apply in the volume too. Its first group is the primary one.
 	User *client.Caller
+	// InputPaths are files and directories of this host that the caller reads for the run, such as a repository and its key. The run changes none.
+	InputPaths []string
 	// Parallelism bounds the directories, batches and large files in progress.
 	Parallelism int
 	// IsRecursive lets Copy and Remove accept directories. Without it, Copy follows a source that is a symbolic link.
@@ -127,6 +130,15 @@ type transfer struct {
 	opened map[string]directory
 	// canonicalPaths maps the path of a source operand to one without symbolic links. It is read-only once the copy has started.
 	canonicalPaths map[string]string
+	// inputs has the path of each inode that the run must not change. It is read-only once the copy has started.
+	inputs map[fileID]string
+	// keptLinkSearch has one element once findKeptLinks has started, and keptLinksFound is closed when that has returned.
+	keptLinkSearch, keptLinksFound chan struct{}
+	// releaseTime is that of the last removal or replacement of an inode, or nil.
+	releaseTime atomic.Pointer[time.Time]
+	// overdraft counts the bytes of the replacements in progress beyond a quota.
+	overdraft        *semaphore.Weighted
+	localFileSystems localFileSystems
 	// destinationRoots has the fileID of each directory that an operand is copied to.
 	destinationRoots sync.Map
 	callbackMu       sync.Mutex
@@ -157,15 +169,21 @@ func runCommand(ctx context.Context, command command, options Options, progress 
 		Options: options, command: command, progress: progress, abort: abort, opened: map[string]directory{},
 		workers: make(chan struct{}, options.Parallelism-1), memory: semaphore.NewWeighted(maxBufferedSize),
 		verifyMemory: semaphore.NewWeighted(maxVerifiedSize), load: volumeLoad{reads: semaphore.NewWeighted(maxReadPageCount * pageSize)},
-		comparedPages: make(chan struct{}, min(options.Parallelism, maxComparedPageCount)),
+		comparedPages:  make(chan struct{}, min(options.Parallelism, maxComparedPageCount)),
+		keptLinkSearch: make(chan struct{}, 1), keptLinksFound: make(chan struct{}),
+		inputs: map[fileID]string{}, overdraft: semaphore.NewWeighted(maxTenantOverdraft),
 	}
 	t.blockMemory = t.memory
+	t.hardLinks.groups, t.hardLinks.isTaken = map[fileID]*linkGroup{}, map[fileID]bool{}
 	for shard := range t.load.shards {
 		t.load.shards[shard] = semaphore.NewWeighted(maxShardPageCount * pageSize)
 	}
 	err := start(ctx, t)
 	for _, opened := range t.opened {
 		opened.close()
+	}
+	if syncErr := t.localFileSystems.syncAndClose(); syncErr != nil {
+		return errors.Join(err, fmt.Errorf("the changes of the local destination may not be durable: %w", syncErr))
 	}
 	switch count := progress.Failed.Load(); {
 	case ctx.Err() != nil:
@@ -199,6 +217,7 @@ func (t *transfer) recordChange(action Action, parent directory, name string) {
 		t.progress.Updated.Add(1)
 	case ActionDelete:
 		t.progress.Deleted.Add(1)
+		t.recordRelease()
 	}
 	if t.OnChange != nil {
 		t.callbackMu.Lock()
@@ -226,7 +245,7 @@ func (t *transfer) reportFailure(ctx context.Context, path string, err error) {
 	}
 	t.progress.Failed.Add(1)
 	// Such a path fails in every run. Counting it would stop each run at the same point.
-	if !errors.Is(err, errNoACLs) && !errors.Is(err, repository.ErrDamaged) {
+	if !errors.Is(err, errNoACLs) && !errors.Is(err, errNoXattrs) && !errors.Is(err, repository.ErrDamaged) {
 		t.uncopiedCount++
 	}
 	if t.uncopiedCount >= maxFailureCount {

@@ -22,13 +22,6 @@ type fileID struct {
 	inode      client.Inode
 }
 
-func appendFileIDs(ids []fileID, fileSystem string, inodes []client.Inode) []fileID {
-	for _, inode := range inodes {
-		ids = append(ids, fileID{fileSystem, inode})
-	}
-	return ids
-}
-
 // entry is an inode as it was when the run reached it. It is usable while parent is open.
 type entry struct {
 	*client.Description
@@ -72,8 +65,8 @@ type directory interface {
 	getPath(name string) string
 	getID() fileID
 	isMountRoot() bool
-	// listAncestors includes the directory itself.
-	listAncestors(ctx context.Context) ([]fileID, error)
+	isTenantRoot(ctx context.Context) (bool, error)
+	listAncestors(ctx context.Context) (ancestry, error)
 	// getChildID returns the inode that has name now.
 	getChildID(ctx context.Context, name string) (fileID, error)
 	// listEntries returns the entries whose names start with prefix, in byte order.
@@ -90,7 +83,8 @@ type directory interface {
 	createFile(ctx context.Context, name string, initial client.NewInode) (fileWriter, *entry, error)
 	// link accepts a file of the same file system whose parent is closed.
 	link(ctx context.Context, file *entry, name string) error
-	rename(ctx context.Context, oldName, newName string) error
+	// rename accepts no flag but [client.RenameNoReplace].
+	rename(ctx context.Context, oldName, newName string, flags client.RenameFlags) error
 	exchange(ctx context.Context, firstName, secondName string) error
 	// unlinkFiles takes at most pageSize entries, and returns an error or nil for each.
 	unlinkFiles(ctx context.Context, files []client.DirectoryEntry) []error

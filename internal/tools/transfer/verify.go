@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,18 @@ import (
 // maxBatchReadCount bounds the files of one batch that are read back at once.
 const maxBatchReadCount = 32
 
-var errMismatch = errors.New("the copy differs from the source, and was removed")
+var (
+	errMismatch       = errors.New("the copy differs from the source, and was removed")
+	errUnreadableCopy = errors.New("the destination cannot be read")
+)
+
+// describeCopyError marks err, which may be nil, as the result of reading the destination.
+func describeCopyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errUnreadableCopy, err)
+}
 
 // verifyCopies reads back the copies of an import in one directory, and returns an error or nil for each.
 func (t *transfer) verifyCopies(ctx context.Context, copies []item) []error {
@@ -75,7 +87,7 @@ func (t *transfer) hasSameContent(ctx context.Context, source, copied *entry) (b
 	case syscall.S_IFLNK:
 		expected, sourceErr := source.parent.readLink(ctx, source)
 		actual, err := copied.parent.readLink(ctx, copied)
-		err = cmp.Or(describeSourceError(sourceErr), err)
+		err = cmp.Or(describeSourceError(sourceErr), describeCopyError(err))
 		return err == nil && actual == expected, err
 	case syscall.S_IFREG:
 		if copied.Size != source.Size || source.Size == 0 {
@@ -101,7 +113,7 @@ func (t *transfer) hasSameData(ctx context.Context, source, copied *entry) (bool
 	defer sourceReader.close()
 	copyReader, err := copied.parent.openFile(ctx, copied)
 	if err != nil {
-		return false, err
+		return false, describeCopyError(err)
 	}
 	defer copyReader.close()
 	expected, actual := make([]byte, bufferSize), make([]byte, bufferSize)
@@ -110,13 +122,13 @@ func (t *transfer) hasSameData(ctx context.Context, source, copied *entry) (bool
 		if size > blockSize {
 			sourceStart, _, sourceErr := findData(ctx, sourceReader, offset, size)
 			copyStart, _, copyErr := findData(ctx, copyReader, offset, size)
-			if err := cmp.Or(sourceErr, copyErr); err != nil {
+			if err := cmp.Or(sourceErr, describeCopyError(copyErr)); err != nil {
 				return false, err
 			}
 			offset = min(sourceStart, copyStart)
 		}
 		count := min(bufferSize, size-offset)
-		err := cmp.Or(ctx.Err(), sourceReader.readRange(ctx, expected[:count], offset), copyReader.readRange(ctx, actual[:count], offset))
+		err := cmp.Or(ctx.Err(), sourceReader.readRange(ctx, expected[:count], offset), describeCopyError(copyReader.readRange(ctx, actual[:count], offset)))
 		if err != nil || !bytes.Equal(expected[:count], actual[:count]) {
 			return false, err
 		}

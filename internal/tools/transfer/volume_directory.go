@@ -23,8 +23,6 @@ type volumeAccess struct {
 	load   *volumeLoad
 	// user is Options.User. The shards check its changes, and this package what the kernel alone checks in a mount: searches, reads and creates.
 	user *client.Caller
-	// renameFlags can keep a copy from replacing a file that another client has created since the run found its name absent.
-	renameFlags client.RenameFlags
 }
 
 func (access *volumeAccess) checkAccess(inode *client.Attributes, bits uint32) error {
@@ -48,7 +46,7 @@ type volumeDirectory struct {
 	path   *txn.Path
 	isRoot bool
 	// localAncestors lead to the mount through which the directory was found, if any.
-	localAncestors []fileID
+	localAncestors ancestry
 }
 
 func (d *volumeDirectory) getID() fileID     { return fileID{d.inodes.ClusterID(), d.inode} }
@@ -87,9 +85,16 @@ func (d *volumeDirectory) withChildPath(ctx context.Context, child *entry) conte
 	return txn.WithPath(ctx, d.extendPath(child.getDirectoryEntry()))
 }
 
-func (d *volumeDirectory) listAncestors(ctx context.Context) ([]fileID, error) {
+func (d *volumeDirectory) listAncestors(ctx context.Context) (ancestry, error) {
 	inodes, err := d.inodes.ListAncestors(ctx, d.inode)
-	return appendFileIDs(slices.Clone(d.localAncestors), d.inodes.ClusterID(), inodes), d.wrapError("open", selfName, err)
+	found := ancestry{slices.Clone(d.localAncestors.ids), slices.Clone(d.localAncestors.boundaries)}
+	found.addVolumeAncestors(d.inodes.ClusterID(), inodes)
+	return found, d.wrapError("open", selfName, err)
+}
+
+func (d *volumeDirectory) isTenantRoot(ctx context.Context) (bool, error) {
+	isRoot, err := d.inodes.IsTenantRoot(ctx, d.inode)
+	return isRoot, d.wrapError("stat", selfName, err)
 }
 
 func (d *volumeDirectory) getChildID(ctx context.Context, name string) (fileID, error) {
@@ -234,8 +239,8 @@ func (d *volumeDirectory) link(ctx context.Context, file *entry, name string) er
 	return d.wrapError("link", name, err)
 }
 
-func (d *volumeDirectory) rename(ctx context.Context, oldName, newName string) error {
-	return d.wrapError("replace", newName, d.inodes.Rename(d.withPath(ctx), d.inode, oldName, d.inode, newName, d.renameFlags))
+func (d *volumeDirectory) rename(ctx context.Context, oldName, newName string, flags client.RenameFlags) error {
+	return d.wrapError("replace", newName, d.inodes.Rename(d.withPath(ctx), d.inode, oldName, d.inode, newName, flags))
 }
 
 func (d *volumeDirectory) exchange(ctx context.Context, firstName, secondName string) error {
