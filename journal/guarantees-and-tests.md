@@ -17,7 +17,7 @@ The numbers are those of [Semantics](../docs/semantics.md#promises).
 | 7 | `exclusive-create`, `plain-create`, `append` | `acceptance` |
 | 8 | `open-unlinked`, `availability`, `locked-updates`, `lock-handover` | `fencing` |
 | 9 | `ordering`, `kivo verify compare` | `write_leases` |
-| 10 | `publish` | `lost_creates` |
+| 10 | `publish` | `first_write` |
 | 11 | `snapshots` | `snapshot_cut`, `snapshot_retention` |
 
 ## Further guarantees
@@ -86,7 +86,7 @@ The numbers are those of [Semantics](../docs/semantics.md#promises).
 | `fencing` | Expired sessions, and locks that guard other shards |
 | `acceptance` | Creates that return before their commit, through transfers of the right, intents, an expiry and the end of its tombstones |
 | `predicted_appends` | A follower's unsaved append beside appends under earlier and later leases, through the end of its lease and session |
-| `lost_creates` | The marks of a create that was lost, beside other mounts that create and remove its name, and a restart of the daemon |
+| `first_write` | A write under an accepted create, the second acceptance, and the mark and read refusal after the end of its session |
 | `write_leases` | Grants, recalls, shared appends and fencing tokens, through transfers of the right, the return of a lock, handoff, takeover and a silent holder |
 | `lock_delegation` | Local lock grants: claims, yields, freezes and withdrawals, with a lagging or expired replica and a silent holder |
 | `snapshot_cut` | Freeze and seal in two shards, with a rename, pending uploads, late commands and a replaced coordinator |

@@ -13,7 +13,7 @@
  *   - A lookup through the accepting replica finds the name. A lock and an O_EXCL create never succeed on a file that fails.
  *   - Every call is answered.
  *
- * A replica accepts nothing once its expiry is appended, which lease_timing shows. Reports arrive at once.
+ * A replica accepts nothing once its expiry is appended, which lease_timing shows. Reports arrive at once. first_write covers the second acceptance.
  */
 #define CALL_COUNT 3
 #define MAX_INDEX 13
@@ -31,8 +31,8 @@ mtype = { CREATE, ADD, PREPARE, RESERVE, UNLINK, RMDIR, ARRIVED, CLAIMED, PROPOS
 typedef Entry { unsigned inode : 2; unsigned right : 2; unsigned losers : 2; unsigned expired_regions : 2; bit is_removed, has_intent };
 Entry log[MAX_INDEX + 1];
 byte last_index, applied[2];
-/* Removals are recorded only for a period after the expiry. Its end sets min_acceptance_index. */
-byte expiry_index, tombstone_index, min_acceptance_index;
+/* Removals are recorded only for a period after the expiry. Its end sets min_acceptance_index. The directory keeps last_removal_index. */
+byte expiry_index, tombstone_index, min_acceptance_index, last_removal_index;
 bool may_expire, has_moved_right, is_acquiring[2];
 
 typedef Call {
@@ -126,7 +126,7 @@ byte loss_index[2];
 #ifdef BREAK_APPLY_REFUSES_OLD_ACCEPTANCE
 #define IS_TOO_OLD(n) false
 #else
-#define IS_TOO_OLD(n) (calls[n].acceptance_index < min_acceptance_index)
+#define IS_TOO_OLD(n) (calls[n].acceptance_index < min_acceptance_index && last_removal_index > calls[n].acceptance_index)
 #endif
 #ifdef BREAK_RESEND_KEEPS_ACCEPTANCE_INDEX
 #define HAS_ACCEPTANCE_INDEX(n, origin) (calls[n].is_accepted && origin == calls[n].accepting_region)
@@ -171,7 +171,7 @@ inline apply_call(n, origin) {
 #endif
   :: LEAVES_INTENT(n) && HEAD.inode == 0 && !HEAD.is_removed -> HEAD.has_intent = true
   :: calls[n].kind == UNLINK && HEAD.inode != 0 ->
-     HEAD.inode = 0; calls[n].has_succeeded = true;
+     HEAD.inode = 0; calls[n].has_succeeded = true; last_removal_index = last_index;
      tombstone_index = (expiry_index != 0 && min_acceptance_index == 0 -> last_index : 0)
   :: calls[n].kind == RMDIR && HEAD.inode == 0 -> HEAD.is_removed = true
   :: else

@@ -7,26 +7,16 @@ import os
 import time
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from lost_uploads import open_during_partition, prepare_directory, repeat_missed_trigger
 from polling import wait_until
 
 
 def check(is_control):
     with DevCluster("--shards", "4") as cluster:
-        # Europe owns its directories only after its failback.
-        time.sleep(9)
         directory = cluster.europe / "directory"
-        directory.mkdir()
-        for index in range(3):
-            (directory / f"earlier{index}").write_text("earlier")
+        prepare_directory(directory)
         directory_descriptor = os.open(directory, os.O_RDONLY)
-        if not is_control:
-            cluster.inject_fault("partition", "europe")
-        try:
-            descriptor = os.open(directory / "marker", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
-        except OSError as error:
-            print(f"the open has waited for its commit, and has failed with {error}")
-            os.close(directory_descriptor)
-            return
+        (descriptor,) = open_during_partition(cluster, [directory / "marker"], is_control)
         if not is_control:
             cluster.inject_fault("kill", "europe-0")
             # The cluster ends the session meanwhile.
@@ -46,4 +36,4 @@ def check(is_control):
                 os.close(descriptor)
 
 
-run_script(check)
+run_script(repeat_missed_trigger(check))

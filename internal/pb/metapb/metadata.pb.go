@@ -446,6 +446,7 @@ func (x *FirstLease) GetLeaseEpoch() uint64 {
 }
 
 // Acceptance follows the FirstLease of a create that can fail only after a fault. The Response comes later.
+// One that precedes the commit is followed by one with index 0, if the Response has to wait for other regions.
 type Acceptance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Request.id.
@@ -1020,8 +1021,8 @@ type Request struct {
 	// For a create that no replica has received before: the client asks for a FirstLease, and can continue after an Acceptance.
 	NeedsFirstLease  bool `protobuf:"varint,14,opt,name=needs_first_lease,json=needsFirstLease,proto3" json:"needs_first_lease,omitempty"`
 	AllowsAcceptance bool `protobuf:"varint,13,opt,name=allows_acceptance,json=allowsAcceptance,proto3" json:"allows_acceptance,omitempty"`
-	// The Acceptance may also precede the commit. The client then marks the name if the create is lost; see Write.lost_create.
-	AllowsUncommittedAcceptance bool `protobuf:"varint,19,opt,name=allows_uncommitted_acceptance,json=allowsUncommittedAcceptance,proto3" json:"allows_uncommitted_acceptance,omitempty"`
+	// The Acceptance may also precede the commit. The client then lets no change of the file succeed before that commit.
+	AllowsUncommittedAcceptance bool `protobuf:"varint,20,opt,name=allows_uncommitted_acceptance,json=allowsUncommittedAcceptance,proto3" json:"allows_uncommitted_acceptance,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Operation
@@ -2477,7 +2478,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInvalidation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x12!\n" +
-	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xa3\a\n" +
+	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xa9\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
@@ -2487,7 +2488,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\x12*\n" +
 	"\x11needs_first_lease\x18\x0e \x01(\bR\x0fneedsFirstLease\x12+\n" +
 	"\x11allows_acceptance\x18\r \x01(\bR\x10allowsAcceptance\x12B\n" +
-	"\x1dallows_uncommitted_acceptance\x18\x13 \x01(\bR\x1ballowsUncommittedAcceptance\x124\n" +
+	"\x1dallows_uncommitted_acceptance\x18\x14 \x01(\bR\x1ballowsUncommittedAcceptance\x124\n" +
 	"\toperation\x18\x04 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12+\n" +
 	"\x06lookup\x18\x05 \x01(\v2\x11.kivo.meta.LookupH\x00R\x06lookup\x122\n" +
 	"\tget_inode\x18\x06 \x01(\v2\x13.kivo.meta.GetInodeH\x00R\bgetInode\x12A\n" +
@@ -2503,7 +2504,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\tget_usage\x18\v \x01(\v2\x13.kivo.meta.GetUsageH\x00R\bgetUsage\x12N\n" +
 	"\x13acquire_write_lease\x18\x0f \x01(\v2\x1c.kivo.meta.AcquireWriteLeaseH\x00R\x11acquireWriteLease\x12D\n" +
 	"\x0fwatch_directory\x18F \x01(\v2\x19.kivo.meta.WatchDirectoryH\x00R\x0ewatchDirectoryB\x06\n" +
-	"\x04kind\"\xc2\x02\n" +
+	"\x04kindJ\x04\b\x13\x10\x14\"\xc2\x02\n" +
 	"\tOperation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +

@@ -1786,7 +1786,7 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x98
+		dAtA[i] = 0xa0
 	}
 	if m.IsDirectoryHot {
 		i--
@@ -6580,7 +6580,7 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDirectoryHot = bool(v != 0)
-		case 19:
+		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllowsUncommittedAcceptance", wireType)
 			}

@@ -1136,7 +1136,8 @@ type Write struct {
 	// For a mark: the directory and name of the inode's accepted create, which may not have applied. If the shard lacks the inode,
 	// the file that has continued that name is marked instead. The Write fails with EEXIST, and returns the inode, if the name holds
 	// anything else, and with ENOENT if it is absent. The shard then records the name as lost. It fails with EIDRM if the inode is known
-	// to have been deleted. A Write that has only this field and the inode deletes that record. Needs cluster version 4.
+	// to have been deleted. A Write that has only this field and the inode deletes that record. That holds in cluster version 4.
+	// From version 5 it always fails with EIDRM if the shard lacks the inode.
 	LostCreate    *Create `protobuf:"bytes,16,opt,name=lost_create,json=lostCreate,proto3" json:"lost_create,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1550,12 +1551,12 @@ type Create struct {
 	// If set, the directory must let this user add a name.
 	Caller *Caller `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The open has neither O_TRUNC nor O_EXCL, so it would have kept the content of an earlier file. If the name is recorded as lost,
-	// the new file has has_lost_writes. Ignored before cluster version 4.
+	// the new file has has_lost_writes. Only cluster version 4 reads it.
 	ContinuesName bool `protobuf:"varint,11,opt,name=continues_name,json=continuesName,proto3" json:"continues_name,omitempty"`
 	// The open has O_TRUNC. A create with none of is_exclusive, continues_name and this, as one of version 3, takes the mark of a lost name.
 	IsTruncating bool `protobuf:"varint,12,opt,name=is_truncating,json=isTruncating,proto3" json:"is_truncating,omitempty"`
 	// The create repeats a lost one, whose lease had the token of Write.fence. It fails with EIDRM if the name has been removed
-	// since that lease was granted, and with ECANCELED if the shard cannot tell. Needs cluster version 4.
+	// since that lease was granted, and with ECANCELED if the shard cannot tell. From cluster version 5 it always fails with EIDRM.
 	IsRestoration bool `protobuf:"varint,13,opt,name=is_restoration,json=isRestoration,proto3" json:"is_restoration,omitempty"`
 	// For a restoration: the session of the lost create.
 	LostSession   uint64 `protobuf:"fixed64,14,opt,name=lost_session,json=lostSession,proto3" json:"lost_session,omitempty"`

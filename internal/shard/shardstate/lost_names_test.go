@@ -53,7 +53,7 @@ func (f *fixture) isMarked(file uint64) bool {
 
 func TestLostCreateMarksOnlyTheFileThatContinuesItsName(t *testing.T) {
 	for _, continuesName := range []bool{false, true} {
-		f := newFixture(t)
+		f := newFixtureOfVersion(t, volume.ClusterVersion4)
 		earlier := f.createInRoot("earlier", continuesName)
 		require.Equal(t, earlier, f.markLostCreate("earlier").Inode)
 		require.EqualValues(t, syscall.ENOENT, f.markLostCreate("later").Errno)
@@ -69,7 +69,7 @@ func TestLostCreateMarksOnlyTheFileThatContinuesItsName(t *testing.T) {
 }
 
 func TestLostNameEndsWhenItIsAdded(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, volume.ClusterVersion4)
 	other := f.createInRoot("other", true)
 	f.markLostCreate("name")
 	require.Zero(t, f.changeEntry("name", 0, other))
@@ -81,7 +81,7 @@ func TestLostNameEndsWhenItIsAdded(t *testing.T) {
 }
 
 func TestMarkOfACommittedCreateLeavesItsNameAlone(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, volume.ClusterVersion4)
 	file := f.createInRoot("name", false)
 	require.Zero(t, f.changeEntry("second", 0, file))
 	require.Zero(t, f.changeEntry("name", file, 0))
@@ -91,7 +91,7 @@ func TestMarkOfACommittedCreateLeavesItsNameAlone(t *testing.T) {
 }
 
 func TestInvalidLostCreateStoresNoName(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, volume.ClusterVersion4)
 	require.EqualValues(t, syscall.ESTALE, f.applyWrite(newLostCreateMark(lostInode, lostInode+1, "name")).Errno)
 	require.EqualValues(t, syscall.EINVAL, f.markLostCreate("a/b").Errno)
 	write := newLostCreateMark(lostInode, root, "name")
@@ -101,7 +101,7 @@ func TestInvalidLostCreateStoresNoName(t *testing.T) {
 }
 
 func TestOldestLostNameIsReplacedAtTheLimit(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, volume.ClusterVersion4)
 	for index := range shardstate.MaxLostNameCount + 1 {
 		f.markLostCreate(fmt.Sprint(index))
 	}
@@ -122,13 +122,13 @@ func TestVersion3IgnoresLostCreates(t *testing.T) {
 }
 
 func TestCreateOfVersion3TakesTheMarkOfALostName(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, volume.ClusterVersion4)
 	f.markLostCreate("name")
 	require.True(t, f.isMarked(f.applyWrite(&metapb.Write{Inode: f.index, Create: &metapb.Create{Directory: root, Name: []byte("name")}}).Inode))
 }
 
 func TestRemovedPlaceholderEndsItsLostName(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, volume.ClusterVersion4)
 	continuing := f.createInRoot("present", true)
 	f.markLostCreate("absent")
 	for _, name := range []string{"absent", "present"} {
@@ -140,19 +140,11 @@ func TestRemovedPlaceholderEndsItsLostName(t *testing.T) {
 }
 
 func TestTombstonesProveOnlyWhatTheirPeriodCovers(t *testing.T) {
-	const lostSession, region = 7, 2
+	const lostSession = 7
 	steps := map[rune]func(*fixture){
 		'f': func(f *fixture) { f.apply(newFence(lostSession)) },
-		'e': func(f *fixture) {
-			expire := &metapb.Expire{Region: region, LastRenewalIndex: f.state.Regions.Get(region).LastRenewalIndex}
-			f.apply(&metapb.LogEntry{Kind: &metapb.LogEntry_Expire{Expire: expire}})
-			f.apply(&metapb.LogEntry{Region: region, Kind: &metapb.LogEntry_Join{Join: &metapb.Join{Generation: f.state.Regions.Get(region).Generation}}})
-		},
-		'p': func(f *fixture) {
-			for range shardstate.TombstoneRenewalCount {
-				f.apply(f.newRenewal(0, 0))
-			}
-		},
+		'e': (*fixture).expireAndRejoin,
+		'p': (*fixture).endTombstonePeriod,
 		'r': func(f *fixture) { require.Zero(t, f.changeEntry("name", f.createInRoot("name", false), 0)) },
 		'o': func(f *fixture) { require.Zero(t, f.changeEntry("other", f.createInRoot("other", false), 0)) },
 	}
@@ -162,7 +154,7 @@ func TestTombstonesProveOnlyWhatTheirPeriodCovers(t *testing.T) {
 		"aefr": syscall.EIDRM, "eafr": syscall.EIDRM,
 		"afre": syscall.ECANCELED, "aefpre": syscall.ECANCELED, "eafpre": syscall.ECANCELED, "aefop": syscall.ECANCELED, "aeprefo": syscall.ECANCELED,
 	} {
-		f, token := newFixture(t), uint64(0)
+		f, token := newFixtureOfVersion(t, volume.ClusterVersion4), uint64(0)
 		for _, step := range history {
 			if step == 'a' {
 				token = volume.GetFirstWriteToken(f.index)
@@ -177,7 +169,7 @@ func TestTombstonesProveOnlyWhatTheirPeriodCovers(t *testing.T) {
 }
 
 func TestRestorationUndoesNoRemoval(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, volume.ClusterVersion4)
 	restore := func(name string, token uint64) syscall.Errno {
 		create := &metapb.Create{Directory: root, Name: []byte(name), IsRestoration: true}
 		return syscall.Errno(f.applyWrite(&metapb.Write{Inode: f.index, Create: create, Fence: &metapb.WriteFence{Token: token}}).Errno)
@@ -189,4 +181,23 @@ func TestRestorationUndoesNoRemoval(t *testing.T) {
 	require.Equal(t, syscall.EEXIST, restore("removed", token))
 	require.Zero(t, f.changeEntry("removed", file, 0))
 	require.Equal(t, syscall.ECANCELED, restore("removed", token))
+}
+
+func TestVersion5NeitherRestoresNorMarksALostName(t *testing.T) {
+	f := newFixtureOfVersion(t, volume.ClusterVersion4)
+	continuing := f.createInRoot("present", true)
+	f.markLostCreate("earlier")
+	f.version = volume.ClusterVersion5
+	require.False(t, f.isMarked(f.createInRoot("earlier", true)))
+	for _, name := range []string{"present", "absent"} {
+		require.EqualValues(t, syscall.EIDRM, f.markLostCreate(name).Errno)
+	}
+	restoration := &metapb.Create{Directory: root, Name: []byte("absent"), IsRestoration: true}
+	require.EqualValues(t, syscall.EIDRM, f.applyWrite(&metapb.Write{Inode: f.index, Create: restoration}).Errno)
+	f.reloadState()
+	require.False(t, f.isMarked(continuing))
+	require.False(t, f.isMarked(f.createInRoot("absent", true)))
+
+	require.Zero(t, f.applyWrite(newLostCreateMark(continuing, root, "present")).Errno)
+	require.True(t, f.isMarked(continuing), "the mark of a committed create applies")
 }

@@ -1,6 +1,7 @@
 package shardstate_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"syscall"
@@ -20,15 +21,19 @@ const root = uint64(volume.RootInode)
 
 // fixture is shard 0 with all regions active, each the owner of the subtrees assigned to it.
 type fixture struct {
-	t     *testing.T
-	store *kv.Memory
-	state *shardstate.State
+	// version is that of the applied entries. 0 selects the latest.
+	version volume.ClusterVersion
+	t       *testing.T
+	store   *kv.Memory
+	state   *shardstate.State
 	// index is that of the last entry. It also numbers new inodes and operations.
 	index uint64
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, store: kv.NewMemory(), index: 1}
+func newFixture(t *testing.T) *fixture { return newFixtureOfVersion(t, volume.LatestClusterVersion) }
+
+func newFixtureOfVersion(t *testing.T, version volume.ClusterVersion) *fixture {
+	f := &fixture{t: t, store: kv.NewMemory(), index: 1, version: version}
 	f.reloadState()
 	for region := range uint32(volume.RegionCount) {
 		f.apply(&metapb.LogEntry{Region: region, Kind: &metapb.LogEntry_Join{Join: &metapb.Join{}}})
@@ -44,7 +49,7 @@ func (f *fixture) reloadState() {
 }
 
 func (f *fixture) apply(entry *metapb.LogEntry) shardstate.Outcome {
-	entry.ClusterVersion = uint32(volume.LatestClusterVersion)
+	entry.ClusterVersion = uint32(cmp.Or(f.version, volume.LatestClusterVersion))
 	f.index++
 	return f.state.Apply(f.store, f.index, entry.CloneVT())
 }

@@ -5,10 +5,12 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
-	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
 
+// These are the rules of cluster version 4. From version 5, the mark of a file that does not exist fails with EIDRM, as does a restoration.
+// A client of version 4 then takes its create for committed and unlinked, and shows no placeholder.
+//
 // An accepted create that is lost leaves no inode for the mark of its writes. Its client restores it as an empty file if the name
 // is absent and cannot have been removed since. Otherwise the mark follows the name: had the create applied, a later open
 // without O_TRUNC or O_EXCL would have found its file. So the file that such an open creates continues the name, and takes the mark,
@@ -26,7 +28,7 @@ func (m *mutation) findContinuingFile(write *metapb.Write, result *metapb.Namesp
 	if posix.CheckName(lost.Name) != 0 || !m.isLocal(directory) {
 		return nil, syscall.EINVAL
 	}
-	if m.IsInodeCollected {
+	if m.IsInodeCollected || !m.Version.RestoresLostCreates() {
 		return nil, syscall.EIDRM
 	}
 	if checkDirectory(readInode(m.store, directory)) != 0 {
@@ -58,7 +60,10 @@ const (
 // checkRestoration applies Create.is_restoration.
 func (m *mutation) checkRestoration(directory *inodeRecord, write *metapb.Write) syscall.Errno {
 	switch {
-	case !write.Create.IsRestoration || m.NameHistory == NameUnremoved:
+	case !write.Create.IsRestoration:
+	case m.Version.HasAcceptedCreates() && !m.Version.RestoresLostCreates():
+		return syscall.EIDRM
+	case m.NameHistory == NameUnremoved:
 	case m.NameHistory == NameRemoved:
 		return syscall.EIDRM
 	case volume.GetFirstWriteToken(directory.LastRemovalIndex) > write.Fence.GetToken():
@@ -67,16 +72,9 @@ func (m *mutation) checkRestoration(directory *inodeRecord, write *metapb.Write)
 	return 0
 }
 
-// HasRemoval reports whether the entry at index, which is the last one, has removed name.
-func HasRemoval(store kv.Reader, name volume.Key, index uint64) bool {
-	// The key of an absent name also changes with an intent on it.
-	directory := readInode(store, name.Inode)
-	return directory != nil && directory.LastRemovalIndex == index && loadEntry(store, name.Inode, name.Name).Inode == 0
-}
-
 // continueName applies Create.continues_name to the new file.
 func (m *mutation) continueName(file *inodeRecord, create *metapb.Create) {
-	file.ContinuesName = create.ContinuesName && m.Version.HasAcceptedCreates()
+	file.ContinuesName = create.ContinuesName && m.Version.RestoresLostCreates()
 	if m.IsNameLost && !create.IsTruncating && !create.IsExclusive {
 		// Every truncation of the file follows the lost changes.
 		m.setLostWrites(file, 0)
