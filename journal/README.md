@@ -337,6 +337,7 @@ Bugs:
 
 ## Snapshots, backups and tenants
 
+- [A revocation missed certificates, sessions and nodes](bug-revocation-misses.md)
 - [Snapshots: the cut and the retention of chunks](snapshots.md)
 - [Building snapshots](snapshot-implementation.md)
 - [Backups](backups.md)

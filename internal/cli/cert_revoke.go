@@ -15,10 +15,15 @@ import (
 	"github.com/kivane/kivo/internal/node/provision"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/volume"
 )
 
-// sessionPollInterval is the period at which `kivo cert revoke` checks whether the sessions have ended.
-const sessionPollInterval = 250 * time.Millisecond
+const (
+	// sessionPollInterval is the period at which `kivo cert revoke` checks whether the sessions have ended.
+	sessionPollInterval = 250 * time.Millisecond
+	// registryExpiryDelay adds the margin for clock rates to RegistryTerm.
+	registryExpiryDelay = volume.RegistryTerm + volume.RegistryTerm/(volume.LeaseTerm/volume.LeaseMargin)
+)
 
 type certificateRow struct {
 	Name       string     `json:"name"`
@@ -124,7 +129,8 @@ func (cert *certOptions) newRevokeCommand() *cobra.Command {
 		Use:   "revoke {NAME | --id ID}",
 		Short: "Refuse a certificate of a client or an administrator for good, and end its sessions",
 		Long: `Refuse a certificate for good, with every renewal of it. Nodes close its connections within about 2 s.
-The command returns when its sessions have ended and their locks are free. Its clients lose their unsaved writes.`,
+The command returns after about 11 s, when its sessions have ended, their locks are free, and no node serves it,
+even one that is cut off. Its clients lose their unsaved writes.`,
 		Example: "  kivo cert revoke web\n  kivo cert revoke --id 5f0c1d2e3a4b6978",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -141,8 +147,8 @@ The command returns when its sessions have ended and their locks are free. Its c
 		if _, err := callService(call, "revocations", controlpb.NewAccessAdminClient, controlpb.AccessAdminClient.ChangeAccess, change); err != nil {
 			return err
 		}
-		if err := waitForSessionsToEnd(call, revocation.CertificateId); err != nil {
-			return fmt.Errorf("certificate %s is revoked, but its sessions may not have ended yet: %w", revocation.CertificateId, err)
+		if err := waitForRevocation(call, revocation); err != nil {
+			return fmt.Errorf("certificate %s is revoked, but may still be in use: %w", revocation.CertificateId, err)
 		}
 		return call.printResult(map[string]string{"revoked_id": revocation.CertificateId}, "revoked certificate %s\n", revocation.CertificateId)
 	})
@@ -152,7 +158,7 @@ The command returns when its sessions have ended and their locks are free. Its c
 // buildRevocation selects the certificate with the name in arguments, or with id. Only a name needs the cluster directory.
 func (cert *certOptions) buildRevocation(arguments []string, id string) (*controlpb.Revocation, error) {
 	certificates, err := cert.listCertificates()
-	matches := slices.DeleteFunc(certificates, func(certificate provision.Certificate) bool {
+	matches := slices.DeleteFunc(slices.Clone(certificates), func(certificate provision.Certificate) bool {
 		return certificate.CertificateID != id && !slices.Contains(arguments, certificate.Name)
 	})
 	revocation := &controlpb.Revocation{CertificateId: id, UnixTime: time.Now().Unix()}
@@ -163,6 +169,9 @@ func (cert *certOptions) buildRevocation(arguments []string, id string) (*contro
 		return nil, fmt.Errorf("%q is the certificate of a node, which cannot be revoked: replace the authority", matches[0].Name)
 	case len(matches) == 1:
 		revocation.CertificateId, revocation.Name = matches[0].CertificateID, matches[0].Name
+		revocation.CoversName = !slices.ContainsFunc(certificates, func(other provision.Certificate) bool {
+			return other.Role != pki.RoleNode && other.Name == revocation.Name && other.CertificateID != revocation.CertificateId
+		})
 	case id != "":
 		if err := pki.CheckCertificateID(id); err != nil {
 			return nil, usageError{err}
@@ -175,14 +184,27 @@ func (cert *certOptions) buildRevocation(arguments []string, id string) (*contro
 	return revocation, nil
 }
 
-func waitForSessionsToEnd(call *adminCall, certificateID string) error {
-	for {
+// mayBeRevoked reports whether session may have the certificate of revocation. A session from before cluster version 4 has none on record,
+// and one of the same name may be an earlier renewal. Either has another certificate if a node has renewed it within refusalAge.
+func mayBeRevoked(session *controlpb.SessionStatus, revocation *controlpb.Revocation, refusalAge time.Duration) bool {
+	caller := session.Record.GetOpening().GetCaller()
+	isUnknown := caller.GetCertificateId() == "" || revocation.CoversName && string(caller.GetCertificateName()) == revocation.Name
+	// Build tells a renewal from the election of the leader, which also resets the idle time.
+	isRenewed := session.Build != nil && time.Duration(session.IdleNanoseconds) < refusalAge
+	return caller.GetCertificateId() == revocation.CertificateId || isUnknown && !isRenewed
+}
+
+// waitForRevocation waits until every node knows the committed revocation or serves no file, and until its sessions have ended.
+func waitForRevocation(call *adminCall, revocation *controlpb.Revocation) error {
+	if wait.Sleep(call.ctx, registryExpiryDelay) != nil {
+		return context.Cause(call.ctx)
+	}
+	for refusalTime := time.Now(); ; {
+		refusalAge := time.Since(refusalTime)
 		listing, err := callAnyNode(call.nodes, adminHedgeDelay, func(connection grpc.ClientConnInterface) (*controlpb.ListSessionsResponse, error) {
 			return controlpb.NewSessionAdminClient(connection).ListSessions(call.ctx, &controlpb.ListSessionsRequest{})
 		})
-		if !slices.ContainsFunc(listing.GetSessions(), func(session *controlpb.SessionStatus) bool {
-			return session.Record.GetOpening().GetCaller().GetCertificateId() == certificateID
-		}) {
+		if !slices.ContainsFunc(listing.GetSessions(), func(session *controlpb.SessionStatus) bool { return mayBeRevoked(session, revocation, refusalAge) }) {
 			return err
 		}
 		if wait.Sleep(call.ctx, sessionPollInterval) != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk/chunktest"
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/node/provision"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/testing/memnet"
@@ -132,7 +133,8 @@ func (node *testNode) start() {
 		disk = node.wrapFS(disk)
 	}
 	server, err := Open(Config{
-		Node: node.member.ID, Region: region, FS: disk, Directory: "/chunks", Capacity: cluster.capacity, RepairRate: 8 << 20,
+		MayRead: func(pki.Identity) bool { return true },
+		Node:    node.member.ID, Region: region, FS: disk, Directory: "/chunks", Capacity: cluster.capacity, RepairRate: 8 << 20,
 		ClusterMap: node.clusterMap, Pool: pool, Links: mesh, Logger: logger, Registerer: registry,
 		HasPendingGarbage: func(int64) bool { return node.hasGarbage.Load() },
 		GetDiskVerdict:    func() DiskVerdict { return DiskVerdict(node.diskVerdict.Load()) },

@@ -25,13 +25,14 @@ func (server *Server) WatchAbsentChunks(report func(*metapb.ChunkReference)) {
 	server.reportAbsence.Store(&report)
 }
 
-// selectReadHandler returns startRead for the caller of callCtx, behind a check of each ticket if that is a tenant.
+// selectReadHandler returns startRead for the caller of callCtx, behind a check of its certificate, and of each ticket if it is a tenant.
 func (transfers *transferHandler) selectReadHandler(callCtx context.Context) func(context.Context, *chunklink.Incoming, io.Reader) error {
-	if transport.PeerIdentity(callCtx).Tenant == 0 {
-		return transfers.startRead
-	}
+	identity := transport.PeerIdentity(callCtx)
 	return func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
-		if hasTicket := transfers.config.HasTicket; hasTicket == nil || !hasTicket(callCtx, incoming.Header.Reference) {
+		if !transfers.config.MayRead(identity) {
+			return fmt.Errorf("%w: the node cannot confirm that the certificate of %s is valid", chunk.ErrUnavailable, identity)
+		}
+		if hasTicket := transfers.config.HasTicket; identity.Tenant != 0 && (hasTicket == nil || !hasTicket(callCtx, incoming.Header.Reference)) {
 			return fmt.Errorf("%w: the tenant has no ticket for chunk %v", chunk.ErrUnauthorized, incoming.Reference.ID)
 		}
 		return transfers.startRead(ctx, incoming, data)

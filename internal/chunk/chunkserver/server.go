@@ -51,6 +51,8 @@ type Config struct {
 	NeedsWarmup bool
 	// Authorize returns chunk.ErrUnauthorized unless the token was issued to its session.
 	Authorize func(context.Context, *metapb.SessionToken) error
+	// MayRead reports whether the certificate with this identity is known not to be revoked.
+	MayRead func(pki.Identity) bool
 	// HasTicket reports whether the tenant that calls with ctx may read a chunk. If it is nil, no tenant may.
 	HasTicket func(ctx context.Context, reference *metapb.ChunkReference) bool
 	// HasPendingGarbage reports whether the shards on this node have deleted at least minSize

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -79,6 +80,11 @@ func encodeCertificate(der []byte) []byte {
 
 // Issue creates a key and a certificate for identity. Only node certificates can authenticate a server.
 func (authority *Authority) Issue(identity Identity, validity time.Duration) (KeyPair, error) {
+	if identity.CertificateID == "" {
+		id := make([]byte, certificateIDLength/2)
+		_, _ = rand.Read(id) // crypto/rand.Read never fails.
+		identity.CertificateID = hex.EncodeToString(id)
+	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: identity.Name, SerialNumber: identity.CertificateID},
 		URIs:        []*url.URL{identity.formatURI()},

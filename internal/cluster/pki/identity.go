@@ -26,7 +26,7 @@ const (
 const uriScheme = "kivo"
 
 // Identity is the subject of a certificate. Name is the common name; the other
-// fields but CertificateID are in the URI name: kivo://CLUSTER/ROLE, kivo://CLUSTER/node/ID, or for a restricted client
+// fields but the last two are in the URI name: kivo://CLUSTER/ROLE, kivo://CLUSTER/node/ID, or for a restricted client
 // kivo://CLUSTER/client/TENANT/{ro,rw}. Builds that enforce no restriction refuse the last form.
 type Identity struct {
 	ClusterID string
@@ -36,9 +36,11 @@ type Identity struct {
 	// Tenant and IsReadOnly restrict a certificate of RoleClient.
 	Tenant     volume.TenantID
 	IsReadOnly bool
-	// CertificateID is what a revocation names: the end of the serial number of the first certificate, which its renewals keep.
-	// Authority.Issue starts a new one if it is empty.
+	// CertificateID is what a revocation names, and what renewals keep. Authority.Issue starts a new one if it is empty.
 	CertificateID string
+	// HasImplicitID is set if CertificateID is only the end of the serial number, as in a first certificate of version 4 and in
+	// all of earlier versions. Other renewals of the certificate may then have other IDs.
+	HasImplicitID bool
 }
 
 // certificateIDLength counts hexadecimal digits.
@@ -97,7 +99,10 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	uri := certificate.URIs[0]
 	role, suffix, hasSuffix := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
-	identity := Identity{ClusterID: uri.Host, Role: Role(role), Name: name, CertificateID: getCertificateID(certificate)}
+	identity := Identity{
+		ClusterID: uri.Host, Role: Role(role), Name: name,
+		CertificateID: getCertificateID(certificate), HasImplicitID: certificate.Subject.SerialNumber == "",
+	}
 	switch identity.Role {
 	case RoleNode:
 		if node, err := strconv.ParseUint(suffix, 10, 32); err == nil && node != 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const testCertificateID = "00112233aabbccdd"
@@ -37,7 +39,7 @@ func listPermittedMethods(guard *Guard, identity pki.Identity) (names []string) 
 
 func TestRestrictedCertificatesCallOnlyListedMethods(t *testing.T) {
 	guard := NewGuard()
-	guard.Update(&controlpb.AccessRegistry{Tenants: []*controlpb.TenantRecord{{Id: 7, State: controlpb.TenantState_TENANT_STATE_ACTIVE}}})
+	guard.Confirm(&controlpb.AccessRegistry{Tenants: []*controlpb.TenantRecord{{Id: 7, State: controlpb.TenantState_TENANT_STATE_ACTIVE}}}, 0, time.Now())
 	const common = `Discovery.ListNodes Control.OpenSession Control.RenewSession Control.CloseSession Control.FenceSessions
 		Control.ListCandidates Metadata.Attach BulkRead.DescribeEntries Chunks.Read Chunks.GetHealth Snapshots.ListSnapshots
 		SnapshotRead.LookupNames SnapshotRead.ListDirectory SnapshotRead.DescribeInodes SnapshotRead.GetExtents `
@@ -67,4 +69,26 @@ func TestGuardServesNoClientWithoutRegistry(t *testing.T) {
 	err := guard.Authorize(ctx, pki.Identity{Role: pki.RoleClient}, chunkpb.Chunks_Read_FullMethodName)
 	assert.Equal(t, codes.Unavailable, status.Code(err))
 	require.NoError(t, guard.Authorize(ctx, pki.Identity{Role: pki.RoleAdmin}, controlpb.SessionAdmin_ListSessions_FullMethodName))
+}
+
+func TestRevocationCoversOnlyImplicitIDsOfItsName(t *testing.T) {
+	revoke := func(registry *controlpb.AccessRegistry, coversName bool) *controlpb.AccessRegistry {
+		revocation := &controlpb.Revocation{CertificateId: testCertificateID, Name: "web", CoversName: coversName}
+		next, err := Apply(registry, &controlpb.AccessChange{Kind: &controlpb.AccessChange_Revoke{Revoke: revocation}}, 0, volume.ClusterVersion5)
+		require.NoError(t, err)
+		return next
+	}
+	guard := NewGuard()
+	guard.Update(revoke(revoke(nil, false), true))
+	assert.True(t, guard.IsRefused(pki.Identity{Role: pki.RoleClient, Name: "web", HasImplicitID: true}))
+	assert.False(t, guard.IsRefused(pki.Identity{Role: pki.RoleClient, Name: "web"}))
+	assert.False(t, guard.IsRefused(pki.Identity{Role: pki.RoleClient, Name: "other", HasImplicitID: true}))
+}
+
+func TestAnswerThatAnUpdateHasOvertakenConfirmsNothing(t *testing.T) {
+	guard := NewGuard()
+	guard.Update(&controlpb.AccessRegistry{ChangeId: 3})
+	assert.False(t, guard.Confirm(&controlpb.AccessRegistry{ChangeId: 2}, 1, time.Now()))
+	assert.EqualValues(t, 3, guard.GetChangeID())
+	assert.False(t, guard.MayRead(pki.Identity{Role: pki.RoleAdmin}))
 }

@@ -15,14 +15,17 @@ type methodRule struct {
 	// skipsRegistryWait is set if the method reads no file, and must answer on a node that has not reached the control log.
 	// The log checks the caller of a new session by itself.
 	skipsRegistryWait bool
+	// readsWithoutSession is set if the method reveals files, and the fence of a revoked session does not stop it.
+	readsWithoutSession bool
 }
 
 var (
 	sessionRule = methodRule{allowsReadOnly: true, allowsTenants: true, skipsRegistryWait: true}
-	readRule    = methodRule{allowsReadOnly: true, allowsTenants: true}
+	streamRule  = methodRule{allowsReadOnly: true, allowsTenants: true}
+	readRule    = methodRule{allowsReadOnly: true, allowsTenants: true, readsWithoutSession: true}
 	writeRule   = methodRule{allowsTenants: true}
 	// volumeReadRule is for a method that reveals names or paths of the whole volume.
-	volumeReadRule = methodRule{allowsReadOnly: true}
+	volumeReadRule = methodRule{allowsReadOnly: true, readsWithoutSession: true}
 )
 
 // methodRules is indexed by full method name. A method that it lacks needs an unrestricted certificate.
@@ -39,12 +42,13 @@ var methodRules = map[string]methodRule{
 	controlpb.Control_UnlockMoves_FullMethodName:        writeRule,
 
 	// Package scope checks each request of the stream.
-	metapb.Metadata_Attach_FullMethodName:          readRule,
+	metapb.Metadata_Attach_FullMethodName:          streamRule,
 	metapb.BulkRead_DescribeEntries_FullMethodName: readRule,
 	metapb.Ownership_GetOwner_FullMethodName:       volumeReadRule,
 
-	chunkpb.Chunks_Upload_FullMethodName:    writeRule,
-	chunkpb.Chunks_Read_FullMethodName:      readRule,
+	chunkpb.Chunks_Upload_FullMethodName: writeRule,
+	// The chunk server asks MayRead for each chunk of the stream.
+	chunkpb.Chunks_Read_FullMethodName:      streamRule,
 	chunkpb.Chunks_GetHealth_FullMethodName: sessionRule,
 	chunkpb.Chunks_Locate_FullMethodName:    volumeReadRule,
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // MaxRevocationCount bounds the revoked certificates of a volume.
@@ -16,12 +17,14 @@ const MaxRevocationCount = 10000
 
 // Apply returns the registry after change, or the reason why change is refused. It is deterministic and idempotent, and never
 // modifies registry, which may be nil. lastSnapshot is the highest number of a snapshot so far.
-func Apply(registry *controlpb.AccessRegistry, change *controlpb.AccessChange, lastSnapshot uint64) (*controlpb.AccessRegistry, error) {
+func Apply(
+	registry *controlpb.AccessRegistry, change *controlpb.AccessChange, lastSnapshot uint64, version volume.ClusterVersion,
+) (*controlpb.AccessRegistry, error) {
 	next := cmp.Or(registry.CloneVT(), &controlpb.AccessRegistry{})
 	var err error
 	switch {
 	case change.GetRevoke() != nil:
-		err = addRevocation(next, change.GetRevoke())
+		err = addRevocation(next, change.GetRevoke(), version)
 	case change.GetCreateTenant() != nil:
 		err = addTenant(next, change.GetCreateTenant())
 	case change.GetDeleteTenant() != 0:
@@ -34,11 +37,16 @@ func Apply(registry *controlpb.AccessRegistry, change *controlpb.AccessChange, l
 	return next, err
 }
 
-func addRevocation(registry *controlpb.AccessRegistry, revocation *controlpb.Revocation) error {
+func addRevocation(registry *controlpb.AccessRegistry, revocation *controlpb.Revocation, version volume.ClusterVersion) error {
 	switch err := pki.CheckCertificateID(revocation.CertificateId); {
 	case err != nil:
 		return err
 	case IsRevoked(registry, revocation.CertificateId):
+		for _, earlier := range registry.Revocations {
+			if earlier.CertificateId == revocation.CertificateId && revocation.CoversName && version.ExtendsRevocations() {
+				earlier.Name, earlier.CoversName = revocation.Name, true
+			}
+		}
 	case len(registry.Revocations) >= MaxRevocationCount:
 		return fmt.Errorf("the volume has %d revocations, which is the limit: replace the authority instead", MaxRevocationCount)
 	default:

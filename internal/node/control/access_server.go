@@ -12,6 +12,7 @@ import (
 
 	"github.com/kivane/kivo/internal/node/access"
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/process/suspend"
 	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
@@ -25,10 +26,10 @@ func (service *Service) GetGuard() *access.Guard { return service.guard }
 
 // FollowRegistry keeps the guard current until ctx ends. It calls closeRefused periodically once the registry has had a change.
 func (service *Service) FollowRegistry(ctx context.Context, closeRefused func()) {
-	for wait.Sleep(ctx, registryPollInterval) == nil {
-		// A local replica updates the guard at each apply.
-		if service.GetClusterVersion().HasAccessControl() && service.getConnectedReplica() == nil {
-			service.pollRegistry(ctx)
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
+		startTime := time.Now()
+		if delay = retryInterval; service.confirmRegistry(ctx) {
+			delay = registryPollInterval - time.Since(startTime)
 		}
 		if service.guard.GetChangeID() != 0 {
 			closeRefused()
@@ -36,14 +37,13 @@ func (service *Service) FollowRegistry(ctx context.Context, closeRefused func())
 	}
 }
 
-func (service *Service) pollRegistry(ctx context.Context) {
+// confirmRegistry asks any replica, because the local one, which updates the guard at each apply, may have stopped applying.
+func (service *Service) confirmRegistry(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, peerAttemptTimeout)
 	defer cancel()
-	request := &controlpb.RegistryRequest{KnownChangeId: service.guard.GetChangeID()}
-	registry, err := callReplica(ctx, service, &service.anyReplica, peerHedgeDelay, controlpb.ControlPeerClient.GetAccessRegistry, request)
-	if err == nil && registry.ChangeId != request.KnownChangeId {
-		service.guard.Update(registry)
-	}
+	request, sendTime := &controlpb.RegistryRequest{KnownChangeId: service.guard.GetChangeID()}, suspend.Now()
+	registry, err := callReplica(ctx, service, &service.registryReplica, peerHedgeDelay, controlpb.ControlPeerClient.GetAccessRegistry, request)
+	return err == nil && service.guard.Confirm(registry, request.KnownChangeId, sendTime)
 }
 
 // getConnectedReplica returns nil unless this node has a replica that knows a leader.
@@ -60,10 +60,13 @@ func (replica *replica) getRegistry() *controlpb.AccessRegistry {
 	return replica.mu.state.registry
 }
 
-func (server *peerServer) GetAccessRegistry(_ context.Context, request *controlpb.RegistryRequest) (*controlpb.AccessRegistry, error) {
+func (server *peerServer) GetAccessRegistry(ctx context.Context, request *controlpb.RegistryRequest) (*controlpb.AccessRegistry, error) {
 	replica := server.service.getConnectedReplica()
 	if replica == nil {
 		return nil, errNoConnectedReplica
+	}
+	if _, err := replica.group.ReadIndex(ctx); err != nil {
+		return nil, convertError(err)
 	}
 	if registry := replica.getRegistry(); registry.GetChangeId() != request.KnownChangeId {
 		return cmp.Or(registry, &controlpb.AccessRegistry{}), nil
@@ -130,7 +133,8 @@ func (server *accessServer) ChangeAccess(ctx context.Context, change *controlpb.
 	switch {
 	case change.GetKind() == nil || change.GetTransition() != nil:
 		return nil, status.Error(codes.InvalidArgument, "the change has no kind that an operator can request")
-	case change.GetRevoke() != nil && change.GetRevoke().CertificateId == operator.CertificateID:
+	case change.GetRevoke() != nil && change.GetRevoke().CertificateId == operator.CertificateID,
+		change.GetRevoke().GetCoversName() && change.GetRevoke().Name == operator.Name && operator.HasImplicitID:
 		return nil, status.Errorf(codes.FailedPrecondition, "certificate %q cannot revoke itself: use another administrator's", operator.Name)
 	}
 	if record := change.GetCreateTenant(); record != nil {

@@ -30,7 +30,7 @@ func (state *state) applyAccessChange(store kv.Writer, change *controlpb.AccessC
 	if !state.getVersion().HasAccessControl() || change.GetKind() == nil {
 		return &controlpb.CommandResult{Registry: state.registry}
 	}
-	next, err := access.Apply(state.registry, change, state.snapshots.GetLastNumber())
+	next, err := access.Apply(state.registry, change, state.snapshots.GetLastNumber(), state.getVersion())
 	if err != nil {
 		return newRefusal(err)
 	}

@@ -84,8 +84,10 @@ type Service struct {
 	// replica is nil unless this node has a restored replica.
 	replica                   atomic.Pointer[replica]
 	anyReplica, leaderReplica replicaSelector
-	renewals                  chan *queuedRenewal
-	candidates                candidateCache
+	// registryReplica is apart from anyReplica, so that a slow poll moves no command to another region.
+	registryReplica replicaSelector
+	renewals        chan *queuedRenewal
+	candidates      candidateCache
 	// activeVersion is 0 until adoptVersion sets it.
 	activeVersion atomic.Uint32
 }
@@ -100,13 +102,14 @@ type metrics struct {
 func NewService(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
-		config:        config,
-		guard:         access.NewGuard(),
-		anyReplica:    replicaSelector{getNode: clustermap.GetControlNode},
-		leaderReplica: replicaSelector{getNode: clustermap.GetControlNode},
-		tokens:        tokenAuthority{isReady: make(chan struct{})},
-		history:       historyCache{semaphore: make(chan struct{}, 1)},
-		renewals:      make(chan *queuedRenewal, MaxSessionCount),
+		config:          config,
+		guard:           access.NewGuard(),
+		anyReplica:      replicaSelector{getNode: clustermap.GetControlNode},
+		registryReplica: replicaSelector{getNode: clustermap.GetControlNode},
+		leaderReplica:   replicaSelector{getNode: clustermap.GetControlNode},
+		tokens:          tokenAuthority{isReady: make(chan struct{})},
+		history:         historyCache{semaphore: make(chan struct{}, 1)},
+		renewals:        make(chan *queuedRenewal, MaxSessionCount),
 		metrics: metrics{
 			sessions: factory.NewGauge(prometheus.GaugeOpts{Name: "kivo_sessions", Help: "Client sessions in this node's replica of the control log."}),
 			expiries: factory.NewCounter(prometheus.CounterOpts{Name: "kivo_session_expiries_total", Help: "Sessions that this node expired as the control leader."}),

@@ -41,6 +41,7 @@ func (node *Node) startChunks() (err error) {
 		Links:             node.Mesh,
 		NeedsWarmup:       node.Endpoint.NeedsWarmup,
 		Authorize:         node.authorizeUpload,
+		MayRead:           node.control.GetGuard().MayRead,
 		HasTicket:         node.mayReadChunk,
 		HasPendingGarbage: node.hasPendingGarbage,
 		ConfirmGarbage:    node.confirmGarbage,

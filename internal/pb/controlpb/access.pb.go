@@ -170,8 +170,10 @@ type Revocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CertificateId string                 `protobuf:"bytes,1,opt,name=certificate_id,json=certificateId,proto3" json:"certificate_id,omitempty"`
 	// The certificate's name, if the operator knew it.
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	UnixTime      int64  `protobuf:"varint,3,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
+	Name     string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	UnixTime int64  `protobuf:"varint,3,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
+	// It also refuses each certificate of that name whose ID comes from its own serial number, which a renewal by version 3 changed.
+	CoversName    bool `protobuf:"varint,4,opt,name=covers_name,json=coversName,proto3" json:"covers_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *Revocation) GetUnixTime() int64 {
 		return x.UnixTime
 	}
 	return 0
+}
+
+func (x *Revocation) GetCoversName() bool {
+	if x != nil {
+		return x.CoversName
+	}
+	return false
 }
 
 type TenantRecord struct {
@@ -831,12 +840,14 @@ const file_internal_pb_controlpb_access_proto_rawDesc = "" +
 	"\x06tenant\x18\x04 \x01(\x06R\x06tenant\x12 \n" +
 	"\fis_read_only\x18\x05 \x01(\bR\n" +
 	"isReadOnly\x12.\n" +
-	"\x13has_revocation_term\x18\x06 \x01(\bR\x11hasRevocationTerm\"d\n" +
+	"\x13has_revocation_term\x18\x06 \x01(\bR\x11hasRevocationTerm\"\x85\x01\n" +
 	"\n" +
 	"Revocation\x12%\n" +
 	"\x0ecertificate_id\x18\x01 \x01(\tR\rcertificateId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
-	"\tunix_time\x18\x03 \x01(\x03R\bunixTime\"\xa5\x02\n" +
+	"\tunix_time\x18\x03 \x01(\x03R\bunixTime\x12\x1f\n" +
+	"\vcovers_name\x18\x04 \x01(\bR\n" +
+	"coversName\"\xa5\x02\n" +
 	"\fTenantRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -54,6 +54,7 @@ func (m *Revocation) CloneVT() *Revocation {
 	r.CertificateId = m.CertificateId
 	r.Name = m.Name
 	r.UnixTime = m.UnixTime
+	r.CoversName = m.CoversName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -390,6 +391,16 @@ func (m *Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CoversName {
+		i--
+		if m.CoversName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.UnixTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixTime))
@@ -1007,6 +1018,9 @@ func (m *Revocation) SizeVT() (n int) {
 	if m.UnixTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixTime))
 	}
+	if m.CoversName {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1570,6 +1584,26 @@ func (m *Revocation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoversName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CoversName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
