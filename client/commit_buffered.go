@@ -18,6 +18,11 @@ func (inodes *InodeClient) CommitBuffered(ctx context.Context) error {
 	return convertError(err)
 }
 
+// CheckFirstSaves is [InodeClient.CheckFirstSave] for every file. A gateway calls it before it lets a reader bypass it.
+func (inodes *InodeClient) CheckFirstSaves(ctx context.Context) error {
+	return convertError(inodes.writes.CheckFirstSaves(ctx))
+}
+
 // HasBufferedData reports whether inode has written bytes that are not committed. It does not block.
 func (inodes *InodeClient) HasBufferedData(inode Inode) bool {
 	return inodes.writes.HasData(volume.InodeID(inode))

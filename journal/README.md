@@ -382,6 +382,7 @@ Bugs:
 - [A repeated `restore --keep-existing` took its own unfinished work for the user's](bug-resumed-restore-keeps-unfinished-tree.md)
 - [`restore --delete` emptied a tenant whose root had been renamed](bug-restore-empties-renamed-tenant.md)
 - [A restore failed in a tenant that was more than half full](bug-restore-needs-quota-for-two-copies.md)
+- [`kivo cp` replaced a saved file with one that had lost its writes](bug-copy-bypasses-lost-writes.md)
 - [A killed copy leaves a partial file (open)](bug-partial-file-after-sigkill.md)
 - [`kivo rm -r` failed with ENOTEMPTY for a directory that was moved out](bug-removal-reports-moved-directory.md)
 - [A backup was emptied when its source directory was replaced](bug-replaced-source-directory.md)

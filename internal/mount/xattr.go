@@ -50,10 +50,13 @@ func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name 
 			err = unix.EBUSY
 		}
 	case name == mountapi.CommitAttribute:
-		// The caller is about to use a session of its own, which must not escape this mount's lost locks.
+		// The caller is about to use a session of its own, which must not escape this mount's lost locks, or read a file that it refuses.
 		if err = handler.checkWritable(); err == nil {
 			handler.WriteBackMappings()
 			err = handler.inodes.CommitBuffered(handler.ctx)
+		}
+		if err == nil {
+			err = handler.inodes.CheckFirstSaves(handler.ctx)
 		}
 	case strings.HasPrefix(name, systemPrefix):
 		return 0, fuse.ENOTSUP

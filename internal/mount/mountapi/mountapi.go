@@ -73,9 +73,10 @@ func ListAncestors(path string) ([]client.Inode, error) {
 }
 
 // CommitBuffered returns once the mount that contains path has committed or lost the changes that it has buffered.
+// It fails while the mount refuses changes, or the readers of a file that lost writes.
 func CommitBuffered(path string) error {
 	if _, err := unix.Getxattr(path, CommitAttribute, nil); err != nil {
-		return fmt.Errorf("commit the mount's buffered changes: %w", err)
+		return fmt.Errorf("the mount has lost a lock or writes, or cannot commit its buffered changes: %w", err)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@
 //   - Another file system is mounted below the path.
 //   - The command changes the path, and any process holds a lock on that mount at its start. If that lock is lost, the changes then
 //     fail.
+//   - The mount refuses the readers of a file that lost writes before its first save.
 //   - User IDs are mapped, or the mount belongs to a user other than root and the caller.
 //
 // # Refused operands

@@ -111,7 +111,7 @@ func (t *transfer) bypassMount(ctx context.Context, local *localDirectory, isCha
 	if clusterID := connection.Inodes().ClusterID(); clusterID != location.ClusterID {
 		return nil, false, fmt.Errorf("the configuration is of cluster %s, and the mount of cluster %s", clusterID, location.ClusterID)
 	}
-	// Programs expect to see the unsaved changes of their own mount. A mount that has lost a lock fails this, and is not bypassed.
+	// Programs expect to see the unsaved changes of their own mount. A mount that has lost a lock or refuses a lost file fails this, and is not bypassed.
 	// One with a read-only certificate has no changes.
 	if err := mountapi.CommitBuffered(local.getProcPath()); err != nil && (isChanged || !errors.Is(err, syscall.EROFS)) {
 		return nil, false, err
