@@ -28,7 +28,7 @@ def check(is_control: bool) -> None:
             result = cluster.run_kivo(*arguments, destination, check=False)
             actual = read_tree(input_path)
             if (result.returncode == 0) != is_control or not expected or not expected.items() <= actual.items():
-                raise PromiseBroken(f"a refusal of {arguments}, and {len(expected)} files", f"status {result.returncode}, {len(actual)} files: {result.stderr}")
+                raise PromiseBroken(f"a refusal of {arguments}, and {len(expected)} files", f"status {result.returncode}, {len(actual)} files: {result.stderr!r}")
 
         sites = cluster.east / "sites"
         release = sites / "blog/release"

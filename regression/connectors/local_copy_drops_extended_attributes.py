@@ -22,7 +22,7 @@ def check(is_control: bool) -> None:
                 result = cluster.run_kivo("sync", "kivo:/site", disk / "site", check=False)
                 actual = (result.returncode, "user.author" in result.stderr, (disk / "site/file").read_text())
                 if actual != (expected := (int(not is_control), not is_control, "content")):
-                    raise PromiseBroken(f"the status, message and content {expected}", f"{actual}: {result.stderr}")
+                    raise PromiseBroken(f"the status, message and content {expected}", f"{actual}: {result.stderr!r}")
         finally:
             cluster.run_command("umount", disk)
 
