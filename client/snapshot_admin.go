@@ -8,6 +8,7 @@ import (
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // CreateSnapshot takes a snapshot, which holds every save that was acknowledged before the call. It needs an admin
@@ -22,6 +23,21 @@ func (client *Client) CreateSnapshot(ctx context.Context, name string) (*Snapsho
 		return nil, err
 	}
 	return client.newSnapshot(record), nil
+}
+
+// CountFreeSnapshots returns how many snapshots can be created without taking the room that schedules and backups need.
+func (client *Client) CountFreeSnapshots(ctx context.Context) (int, error) {
+	list, err := client.fetchSnapshotList(ctx)
+	freeCount, isScheduled := volume.MaxScheduledSnapshotCount, map[string]bool{}
+	for _, schedule := range list.GetSchedules() {
+		freeCount, isScheduled[schedule.Name] = freeCount-int(schedule.KeepCount), true
+	}
+	for _, record := range list.GetSnapshots() {
+		if record.State != controlpb.SnapshotState_SNAPSHOT_STATE_DELETING && !isScheduled[record.Schedule] {
+			freeCount--
+		}
+	}
+	return max(freeCount, 0), err
 }
 
 // Delete deletes the snapshot, unless that has happened already. It needs an admin certificate.

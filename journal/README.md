@@ -337,6 +337,7 @@ Bugs:
 
 ## Snapshots, backups and tenants
 
+- [A snapshot, or a file in one, was found by too little](bug-snapshot-found-by-too-little.md)
 - [A revocation missed certificates, sessions and nodes](bug-revocation-misses.md)
 - [Snapshots: the cut and the retention of chunks](snapshots.md)
 - [Building snapshots](snapshot-implementation.md)
@@ -345,6 +346,7 @@ Bugs:
 
 ## Kubernetes, copy commands and the Go API
 
+- [The loop for `kivo watch` lost events](bug-watch-recipe-loses-events.md)
 - [`kivo extract` read archives unlike tar and unzip](bug-extract-differs-from-tar-and-unzip.md)
 - [The web guide answered 200 before a checked save](bug-web-guide-answers-before-save.md)
 - [A CSI target is the volume or refuses writes](csi-standby.md)

@@ -16,7 +16,7 @@ daemon, and under a lease that outlasts the start of a partition. It also ran be
 
 **No status is sent before a checked call has confirmed the request's own upload and session.**
 
-- `upload_tmp_dir` is on the volume, so `move_uploaded_file` is a `rename`, which the mount refuses after a lost write. An upload that PHP has put elsewhere gets 503.
+- `upload_tmp_dir` is on the volume, so `move_uploaded_file` is a `rename`, which the mount refuses after a lost write. An upload that is incomplete, or that PHP has put elsewhere, gets 503.
 - A session handler keeps PHP's files and locks, but writes through a descriptor of its own, and checks `fsync`. The output callback saves an active session first,
   because WordPress flushes all buffers before PHP writes it.
 
@@ -31,6 +31,12 @@ Rejected:
 
 What remains needs two faults, and the guide says so: the `rename` fails, and the copy that PHP then tries loses its writes too.
 
+An independent test broke the first version of this text three times:
+
+- The handler closed the session in a shutdown function, so changes in destructors were dropped. It now leaves that to PHP, which does it later.
+- PHP also keeps other request bodies in `upload_tmp_dir`, and a script read one as empty after a daemon's death. nginx now selects the directory for each request.
+- It advised `copytruncate` for logs, which lost 22 of 300 lines in five rotations.
+
 ## Cost
 
 An upload takes an exclusive create and a `rename` more, by count. A session update is still one commit.
@@ -44,3 +50,4 @@ and the targets of eight links. `mount.kivo` did not list `snapshots`, and refus
 
 `regression/programs/guide_loses_acknowledged_upload.py` and `guide_loses_acknowledged_session_update.py` run the guide's own code blocks in nginx and PHP-FPM, through a
 daemon's death and a partition. They and `fusermount_does_not_unmount_busy_mount.py` fail with the earlier text of the guides.
+`guide_drops_session_update_of_destructor.py` and `guide_gives_script_empty_request_body.py` fail with the first version of the fix.

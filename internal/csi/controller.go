@@ -86,11 +86,17 @@ func useSession(ctx context.Context, options Options, use func(*client.Client) e
 	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
 	_ = connection.Close(closeContext) // Nothing is buffered, and an unclosed session expires.
+	return convertError(err)
+}
 
+// convertError returns a gRPC status. After Unavailable, the caller repeats or undoes a change that may have taken effect.
+func convertError(err error) error {
 	if _, isStatus := status.FromError(err); isStatus {
 		return err
 	}
 	switch client.GetErrno(err) {
+	case syscall.EIO, syscall.EINTR:
+		return status.Error(codes.Unavailable, err.Error())
 	case syscall.ENOENT, syscall.ENOTDIR:
 		return status.Error(codes.NotFound, err.Error())
 	case syscall.ENOSPC, syscall.EDQUOT:
@@ -151,11 +157,19 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 	return &csi.CreateVolumeResponse{Volume: created}, nil
 }
 
-// createVolume leaves no directory if the cluster refuses its tenant, because no DeleteVolume follows that.
+// createVolume leaves no directory after an error that the caller takes as final, because no DeleteVolume follows that.
 func (service *controllerService) createVolume(
 	ctx context.Context, connection *client.Client, created *csi.Volume, parameters volumeParameters,
 ) error {
-	if err := createDirectory(ctx, connection, created, parameters.initial); err != nil {
+	parent, name := path.Split(created.VolumeId)
+	stagingPath := parent + stagingPrefix + name
+	if err := convertError(createDirectory(ctx, connection, created, stagingPath, parameters)); err != nil {
+		if ctx.Err() != nil || status.Code(err) == codes.Unavailable {
+			return err
+		}
+		if removalErr := connection.RemoveAll(ctx, stagingPath); removalErr != nil && !errors.Is(removalErr, syscall.ENOTDIR) {
+			return status.Error(codes.Unavailable, errors.Join(err, removalErr).Error())
+		}
 		return err
 	}
 	err := service.ensureTenant(ctx, connection, created, parameters.enforcesSize)
@@ -203,12 +217,15 @@ func makeEmptyVolume(ctx context.Context, connection *client.Client, stagingPath
 }
 
 // createDirectory marks the directory before it gets its name, so that a retry finds all of it or nothing.
-func createDirectory(ctx context.Context, connection *client.Client, created *csi.Volume, initial client.NewInode) error {
-	parent, name := path.Split(created.VolumeId)
-	stagingPath := parent + stagingPrefix + name
+func createDirectory(ctx context.Context, connection *client.Client, created *csi.Volume, stagingPath string, parameters volumeParameters) error {
+	initial := parameters.initial
+	var sizeLimit uint64
+	if parameters.enforcesSize {
+		sizeLimit = uint64(created.CapacityBytes)
+	}
 	var err error
 	if source := created.ContentSource.GetSnapshot(); source != nil {
-		err = restoreVolume(ctx, connection, source.SnapshotId, stagingPath)
+		err = restoreVolume(ctx, connection, source.SnapshotId, stagingPath, sizeLimit)
 	} else {
 		err = makeEmptyVolume(ctx, connection, stagingPath, initial)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -17,21 +18,30 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/mountapi"
 	"github.com/kivane/kivo/internal/tools/transfer"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // A CSI snapshot is one directory in a snapshot of the whole volume. Its ID is that snapshot's name, followed by the directory's path.
 
-// snapshotPrefix starts the names of the snapshots that CreateSnapshot takes. DeleteSnapshot refuses any other.
-const snapshotPrefix = "csi-"
+// The name of a snapshot that CreateSnapshot takes has this prefix, and hashes of the request's name and of the volume's ID.
+const (
+	snapshotPrefix                  = "csi-"
+	requestHashSize, volumeHashSize = 20, 8
+)
 
-// restoreParallelism is below that of kivo restore, because the controller has little memory.
-const restoreParallelism = 64
+// These are below the values of kivo restore, because the controller has little memory.
+const restoreParallelism, descriptionBatchSize = 64, 1024
 
 // getSnapshotName returns a name whose stem depends on the request's name alone, so that a request for another volume finds the conflict.
 func getSnapshotName(requestName, volumeID string) (name, stem string) {
-	const requestHashSize, volumeHashSize = 20, 8
 	stem = snapshotPrefix + hashName(requestName)[:requestHashSize] + "-"
 	return stem + hashName(volumeID)[:volumeHashSize], stem
+}
+
+// isIssuedID reports whether CreateSnapshot can have given the name to a snapshot of volumeID.
+func isIssuedID(name, volumeID string) bool {
+	return len(name) == len(snapshotPrefix)+requestHashSize+1+volumeHashSize &&
+		strings.HasPrefix(name, snapshotPrefix) && strings.HasSuffix(name, "-"+hashName(volumeID)[:volumeHashSize])
 }
 
 // splitSnapshotID fails with NotFound for an ID that cannot name a snapshot.
@@ -97,12 +107,15 @@ func takeSnapshot(ctx context.Context, connection *client.Client, name, stem, vo
 	if _, err := connection.Resolve(ctx, volumeID+"/"); err != nil {
 		return nil, err
 	}
+	if freeCount, err := connection.CountFreeSnapshots(ctx); err != nil {
+		return nil, err
+	} else if freeCount == 0 {
+		return nil, status.Errorf(codes.ResourceExhausted, "the volume's snapshots and schedules take %d snapshots, and the rest is left to backups",
+			volume.MaxScheduledSnapshotCount)
+	}
 	snapshot, err := connection.CreateSnapshot(ctx, name)
 	if errors.Is(err, fs.ErrExist) {
 		return nil, status.Errorf(codes.Aborted, "an earlier call is still creating snapshot %s", name)
-	} else if client.GetErrno(err) == syscall.EIO {
-		// Unlike other codes, this one makes the caller repeat or delete a snapshot that may still appear.
-		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return snapshot, err
 }
@@ -110,15 +123,15 @@ func takeSnapshot(ctx context.Context, connection *client.Client, name, stem, vo
 func (service *controllerService) DeleteSnapshot(
 	ctx context.Context, request *csi.DeleteSnapshotRequest,
 ) (*csi.DeleteSnapshotResponse, error) {
-	name, _, err := splitSnapshotID(request.GetSnapshotId())
+	name, volumeID, err := splitSnapshotID(request.GetSnapshotId())
 	if err = cmp.Or(service.requireSnapshots(), requireField("snapshot_id", request.GetSnapshotId()), err); err == nil {
 		err = useSession(ctx, service.options, func(connection *client.Client) error {
 			snapshot, err := openSnapshot(ctx, connection, name)
 			if err != nil {
 				return err
 			}
-			if !strings.HasPrefix(name, snapshotPrefix) {
-				return status.Errorf(codes.FailedPrecondition, "snapshot %s was not taken by this driver, so it is not deleted", name)
+			if !isIssuedID(name, volumeID) {
+				return status.Errorf(codes.FailedPrecondition, "snapshot %s was not taken of %s by this driver, so it is not deleted", name, volumeID)
 			}
 			return snapshot.Delete(ctx)
 		})
@@ -137,8 +150,47 @@ func openSnapshot(ctx context.Context, connection *client.Client, name string) (
 	return snapshot, err
 }
 
+// checkRestoredSize fails with OutOfRange if the files below root would count for more than sizeLimit in a quota.
+func checkRestoredSize(ctx context.Context, snapshot *client.Snapshot, root client.Inode, sizeLimit uint64) error {
+	var size uint64
+	isCounted := map[client.Inode]bool{root: true}
+	for pending := []client.Inode{root}; len(pending) > 0; pending = pending[1:] {
+		entries, err := snapshot.ListDirectory(ctx, pending[0])
+		if err != nil {
+			return err
+		}
+		var files []client.Inode
+		for _, entry := range entries {
+			if entry.Type == syscall.S_IFREG {
+				files = append(files, entry.Inode)
+			} else if entry.Type == syscall.S_IFDIR && !isCounted[entry.Inode] {
+				pending, isCounted[entry.Inode] = append(pending, entry.Inode), true
+			}
+		}
+		for batch := range slices.Chunk(files, descriptionBatchSize) {
+			descriptions, err := snapshot.DescribeInodes(ctx, batch)
+			if err != nil {
+				return err
+			}
+			for _, file := range descriptions {
+				if file == nil || isCounted[file.Inode] {
+					continue
+				}
+				if file.LinkCount > 1 {
+					isCounted[file.Inode] = true
+				}
+				if size += file.Size; size > sizeLimit {
+					return status.Errorf(codes.OutOfRange, "the files of the snapshot have more than the requested %d bytes", sizeLimit)
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // restoreVolume fills the directory stagingPath from a CSI snapshot. A retry after a timeout skips the files that are complete.
-func restoreVolume(ctx context.Context, connection *client.Client, snapshotID, stagingPath string) error {
+// sizeLimit is the quota that the volume will get, or 0.
+func restoreVolume(ctx context.Context, connection *client.Client, snapshotID, stagingPath string, sizeLimit uint64) error {
 	name, volumeID, err := splitSnapshotID(snapshotID)
 	if err != nil {
 		return err
@@ -147,8 +199,14 @@ func restoreVolume(ctx context.Context, connection *client.Client, snapshotID, s
 	if err != nil {
 		return err
 	}
-	if _, _, err := snapshot.Resolve(ctx, volumeID+"/"); err != nil {
+	root, _, err := snapshot.Resolve(ctx, volumeID+"/")
+	if err != nil {
 		return fmt.Errorf("%s in snapshot %s: %w", volumeID, name, err)
+	}
+	if sizeLimit > 0 {
+		if err := checkRestoredSize(ctx, snapshot, root.Inode, sizeLimit); err != nil {
+			return err
+		}
 	}
 	if err := connection.MkdirAll(ctx, stagingPath, 0o755); err != nil {
 		return err
@@ -160,7 +218,7 @@ func restoreVolume(ctx context.Context, connection *client.Client, snapshotID, s
 		Parallelism: restoreParallelism, DeletesExtras: true,
 	}, &transfer.Progress{})
 	if err != nil {
-		return status.Error(codes.Internal, errors.Join(err, firstFailure).Error())
+		return errors.Join(firstFailure, err)
 	}
 	return nil
 }

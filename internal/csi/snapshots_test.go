@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -88,6 +89,11 @@ func TestClaimIsRestoredFromItsSnapshot(t *testing.T) {
 
 	cluster.Run("snapshot", "create", "manual")
 	require.Equal(t, codes.FailedPrecondition, deleteSnapshot("manual/volumes/restored"))
+	snapshotName, _, _ := strings.Cut(id, "/")
+	require.Equal(t, codes.FailedPrecondition, deleteSnapshot(snapshotName+"/volumes/restored"))
+	cluster.Run("snapshot", "schedule", "set", "hourly", "--every", "1h", "--keep", "998")
+	_, err = controller.CreateSnapshot(ctx, &csi.CreateSnapshotRequest{Name: "snapshot-2", SourceVolumeId: "/volumes"})
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
 	for _, id := range []string{id, id, "malformed"} {
 		require.Equal(t, codes.OK, deleteSnapshot(id))
 	}

@@ -27,8 +27,7 @@ func (service *controllerService) findTenant(
 	if err != nil {
 		return tenant, false, err
 	}
-	// A cluster of version 3, which has no tenants, answers EINVAL.
-	if tenant, err = connection.FindTenantByRoot(ctx, directory.Inode); errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EINVAL) {
+	if tenant, err = connection.FindTenantByRoot(ctx, directory.Inode); errors.Is(err, syscall.ENOENT) {
 		return tenant, false, nil
 	}
 	return tenant, err == nil, err

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -135,8 +134,7 @@ func TestMountShowsEachSnapshotReadOnly(t *testing.T) {
 	require.Contains(t, string(output), "does not permit this call")
 	cluster.Run("restore", "--snapshot", "first", "/site")
 	require.Equal(t, expected, describeTree(t, site))
-	require.Equal(t, []string{"M", "/site/link"},
-		strings.Fields(strings.Replace(cluster.Run("snapshot", "diff", "first", "second"), "wide/7", "link", 1)))
+	require.Equal(t, "M /site/link\nM /site/wide/7\n", cluster.Run("snapshot", "diff", "first", "second"))
 
 	cluster.Run("snapshot", "delete", "empty")
 	cluster.Run("snapshot", "create", "empty")

@@ -16,9 +16,6 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// listTimeout is how long the name of a deleted snapshot stays visible. A new snapshot is visible at once.
-const listTimeout = time.Second
-
 // rootNode is the directory of snapshots.
 type rootNode struct {
 	fs.Inode
@@ -133,7 +130,7 @@ func (root *rootNode) Lookup(ctx context.Context, name string, out *fuse.EntryOu
 	if volume.CheckSnapshotName(name) != nil {
 		return nil, syscall.ENOENT
 	}
-	for _, earliestTime := range []time.Time{time.Now().Add(-listTimeout), time.Now()} {
+	for _, earliestTime := range []time.Time{time.Now().Add(-volume.SnapshotListTerm), time.Now()} {
 		trees, err := root.listTrees(earliestTime)
 		if err != nil {
 			return nil, root.convertError(err)

@@ -16,6 +16,8 @@ const (
 	// MinScheduleInterval bounds the share of time for which schedules pause changes.
 	MinScheduleInterval = 10 * time.Second
 	MaxScheduleInterval = 366 * 24 * time.Hour
+	// SnapshotListTerm is how long after its request a list of snapshots may resolve a name. No name is reused sooner after its deletion.
+	SnapshotListTerm = 300 * time.Millisecond
 
 	maxSnapshotNameSize = 128
 	// maxScheduleNameSize leaves room for the time that the names of its snapshots end in.

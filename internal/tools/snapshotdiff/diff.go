@@ -1,5 +1,5 @@
 // Package snapshotdiff lists the paths that differ between two snapshots.
-// It reads the changed inodes and the directories above them, and never the rest of the tree.
+// It reads the changed inodes and the directories above them, and the rest of the tree only to find further links of a modified file.
 package snapshotdiff
 
 import (
@@ -38,7 +38,7 @@ const (
 // Change is one difference.
 type Change struct {
 	Kind Kind
-	// Path is in the second snapshot, unless Kind is Removed. A modified file with several links is listed under those of one directory.
+	// Path is in the second snapshot, unless Kind is Removed. A modified file is listed under each of its links.
 	Path string
 	// OldPath is the path in the first snapshot, if Kind is Renamed.
 	OldPath     string
@@ -62,8 +62,10 @@ type side struct {
 
 type comparison struct {
 	from, to *side
-	// modified holds the modified inodes by parent.
-	modified map[client.Inode]map[client.Inode]bool
+	// unlistedCounts has, for each modified inode, the number of its names that have not been found yet.
+	unlistedCounts map[client.Inode]uint32
+	// parents has the one directory that each modified inode records, if any.
+	parents map[client.Inode]bool
 	// changedDirectories are in both snapshots, and may have different entries.
 	changedDirectories []client.Inode
 }
@@ -73,7 +75,7 @@ type comparison struct {
 func Compare(ctx context.Context, from, to *client.Snapshot) ([]Change, error) {
 	c := &comparison{
 		from: &side{Snapshot: from, paths: newPathResolver(from)}, to: &side{Snapshot: to, paths: newPathResolver(to)},
-		modified: map[client.Inode]map[client.Inode]bool{},
+		unlistedCounts: map[client.Inode]uint32{}, parents: map[client.Inode]bool{},
 	}
 	candidates, err := from.ListChangedInodes(ctx, to)
 	if err != nil {
@@ -132,11 +134,11 @@ func (c *comparison) compareInodes(ctx context.Context, inodes []client.Inode) e
 		if after[index].IsDirectory() && before[index].ContentVersion != after[index].ContentVersion {
 			c.changedDirectories = append(c.changedDirectories, inode)
 		}
-		if parent := after[index].Parent; isModified(before[index], after[index]) {
-			if c.modified[parent] == nil {
-				c.modified[parent] = map[client.Inode]bool{}
+		if isModified(before[index], after[index]) {
+			c.unlistedCounts[inode], c.parents[after[index].Parent] = after[index].LinkCount, true
+			if after[index].IsDirectory() {
+				c.unlistedCounts[inode] = 1
 			}
-			c.modified[parent][inode] = true
 		}
 	}
 	return nil
@@ -237,36 +239,4 @@ func (c *comparison) pairLinks() (changes []Change) {
 		}
 	}
 	return changes
-}
-
-// listModifications finds the names of the modified inodes, with one listing of each parent.
-func (c *comparison) listModifications(ctx context.Context) (changes []Change, _ error) {
-	// Only the root has no parent, and a file that has lost the two links whose directories it recorded.
-	for inode := range c.modified[0] {
-		if inode == client.RootInode {
-			changes = append(changes, Change{Kind: Modified, Path: "/", IsDirectory: true})
-		} else {
-			changes = append(changes, Change{Kind: Modified, Path: formatInode(inode)})
-		}
-	}
-	delete(c.modified, 0)
-	var mu sync.Mutex
-	err := runConcurrently(ctx, slices.Collect(maps.Keys(c.modified)), func(ctx context.Context, parent client.Inode) error {
-		parentPath, err := c.to.paths.getPath(ctx, parent)
-		if err != nil {
-			return err
-		}
-		entries, err := ListEntries(ctx, c.to.Snapshot, parent)
-		mu.Lock()
-		defer mu.Unlock()
-		for _, entry := range entries {
-			if c.modified[parent][entry.Inode] {
-				changes = append(changes, Change{
-					Kind: Modified, Path: path.Join(parentPath, entry.Name), IsDirectory: entry.Type == syscall.S_IFDIR,
-				})
-			}
-		}
-		return err
-	})
-	return changes, err
 }

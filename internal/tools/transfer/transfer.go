@@ -256,7 +256,7 @@ func (t *transfer) reportFailure(ctx context.Context, path string, err error) {
 }
 
 var (
-	errDestinationFull = errors.New("the destination is full")
+	errDestinationFull = fmt.Errorf("the destination is full: %w", syscall.ENOSPC)
 	errXattrRefused    = errors.New("cannot set the extended attribute")
 )
 
