@@ -52,6 +52,9 @@
 //   - publish: publish: write, ignore the result of close, perhaps append a second part, and rename or link; or rename first. Rule:
 //     Linearizable; content is complete.
 //   - open-unlinked: unlinked: descriptors held for up to 20 s. Rule: Reads, writes and fsync keep working.
+//   - agreement: all. Rule: At the end, every mount reads every listed path of the run at the first attempt, and finds the same names,
+//     content, mode, owner, link count and mtime. The audit changes nothing. After a fault or a failed call, it starts 30 s after its
+//     mount has answered.
 //   - snapshots: save, spool and replace, while a dev cluster takes a snapshot every --snapshot-interval and deletes random ones. Rule: After
 //     the run, each kept snapshot passes kivo fsck --snapshot, and its mount has every change from before its command, none from after
 //     it, none without an earlier one, one name per job, and the whole content of each file that was replaced since.
@@ -62,8 +65,8 @@
 //   - full-volume: all. Rule: At the limit of capacity, only operations that write file content get ENOSPC, and none 30 s after files
 //     were deleted. A node whose whole file system fills also refuses creates, and fails this check.
 //   - availability: all. Rule: No call fails unless its own mount was cut off, paused or killed in the last 30 s, or it is the first
-//     to report a write that failed then, or opens a new file that such a write left unsaved; none waits 30 s after the last change of
-//     the faults, which overload can exceed. A lock is timed from its last grant to another caller, and a rename between directories
+//     to report a write that failed then, or opens a new file that such a write left unsaved, within 30 s and before the audit;
+//     none waits 30 s after the last change of the faults, which overload can exceed. A lock is timed from its last grant to another caller, and a rename between directories
 //     from the last success of one that was ahead of it on its mount. On a dev cluster, a mount that keeps its session and is not
 //     being unmounted fails only calls that write or follow a failed write of their file.
 //

@@ -120,12 +120,13 @@ func (r *Recorder) hasEnoughEvidence(injector *fault.Injector) bool {
 // Audit reads the final state through every mount. All workers, on all hosts, must have stopped.
 func (r *Recorder) Audit(ctx context.Context) error {
 	var configs []workload.Config
+	delay := r.getAuditDelay()
 	for _, mount := range r.Mounts {
 		config := r.Template
-		config.Mount, config.Name, config.IsAudit = mount, mount.Name+".audit", true
+		config.Mount, config.Name, config.IsAudit, config.AuditDelay = mount, mount.Name+".audit", true, delay
 		configs = append(configs, config)
 	}
-	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	ctx, cancel := context.WithTimeout(ctx, delay+auditTimeout)
 	defer cancel()
 	workers, err := r.startWorkers(configs)
 	for _, worker := range workers {
@@ -136,6 +137,16 @@ func (r *Recorder) Audit(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, stopWorkers(workers))
+}
+
+// getAuditDelay returns the time that a mount has to agree with the others after it has regained its session.
+// That is 0 if the history shows that no fault was injected and no call has failed.
+func (r *Recorder) getAuditDelay() time.Duration {
+	run, err := history.Load(r.Template.OutputDirectory)
+	if err != nil || len(run.Faults) > 0 || slices.ContainsFunc(run.Operations, func(o *history.Operation) bool { return !o.IsCompleted() }) {
+		return check.RecoveryLimit
+	}
+	return 0
 }
 
 // workerProcess stops when its standard input is closed, so it never outlives its parent for long.

@@ -85,7 +85,7 @@ func TestLocalDirectoryPasses(t *testing.T) {
 // Three unrelated directories are a file system that never replicates.
 func TestSeparateDirectoriesFail(t *testing.T) {
 	t.Parallel()
-	// These checks find violations during the recording. The other three may need the audit.
+	// These checks find violations during the recording. The others may need the audit.
 	onlineChecks := []string{
 		"overwrite", "ranges", "replace", "attributes", "permissions", "names", "spool", "exclusive-create", "plain-create",
 		"lock-exclusion", "locked-updates", "ordering", "publish", "fencing", "directory-times",
@@ -95,7 +95,7 @@ func TestSeparateDirectoriesFail(t *testing.T) {
 			findCheck(report, "append").Verdict != check.NotApplicable &&
 			!slices.ContainsFunc(onlineChecks, func(name string) bool { return findCheck(report, name).ViolationCount == 0 })
 	})
-	for _, name := range append(onlineChecks, "saved-files", "edits", "append") {
+	for _, name := range append(onlineChecks, "saved-files", "edits", "append", "agreement") {
 		require.Equal(t, check.Violated, findCheck(report, name).Verdict, name)
 	}
 }

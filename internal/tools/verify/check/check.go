@@ -65,6 +65,7 @@ var definitions = []definition{
 	{name: "open-unlinked", promises: []int{8}, workload: history.Unlinked, runKey: checkOpenUnlinked},
 	{name: "ordering", promises: []int{1, 9}, workload: history.Ordering, runKey: checkOrdering},
 	{name: "publish", promises: []int{6, 10}, workload: history.Publish, runKey: checkRegister},
+	{name: "agreement", promises: []int{2}, workload: history.Agreement, runAll: checkAgreement},
 	{name: "snapshots", promises: []int{11}, runAll: checkSnapshots},
 	{name: "watches", promises: []int{12}, runAll: checkWatches},
 	{name: "minority", promises: []int{4}, runAll: checkMinority},

@@ -75,8 +75,8 @@ func newCreate(start, end float64, options ...option) *operation {
 	return newOperation(history.Create, start, end, append(options, withType(history.Regular))...)
 }
 
-func newPlaceholderRemoval(options ...option) *operation {
-	return newOperation(history.Stage, 100, 101, append(options, markAudit, withMethod(history.MethodRemovePlaceholder))...)
+func newPathRead(state string, options ...option) *operation {
+	return newOperation(history.Read, 100, 101, append(options, markAudit, func(o *operation) { o.Result.State = state })...)
 }
 
 func newRemoval(start, end float64, options ...option) *operation {
@@ -328,15 +328,12 @@ func listPromiseCases() []promiseCase {
 		{"availability", "slow takeover", eastCut,
 			operations{newWrite(12, 45, 7, markWest)},
 			operations{newWrite(12, 40, 7, markWest), newWrite(12, 65, 8)}},
-		{"availability", "placeholder without a lost create", eastCut,
-			operations{newWrite(12, 13, 7), newRemoval(12, 13), newPlaceholderRemoval()},
-			operations{newWrite(12, 13, 7, markFailed), newRemoval(12, 13), newPlaceholderRemoval()}},
-		{"availability", "placeholder in a directory that was not removed", eastCut,
-			operations{newWrite(12, 13, 7, markFailed), newPlaceholderRemoval()},
-			operations{newWrite(12, 13, 7, markFailed), newRemoval(12, 13), newPlaceholderRemoval()}},
-		{"availability", "placeholder on another mount", eastCut,
-			operations{newWrite(12, 13, 7, markFailed), newRemoval(12, 13), newPlaceholderRemoval(markWest)},
-			operations{newWrite(12, 13, 7, markFailed), newRemoval(12, 13), newPlaceholderRemoval()}},
+		{"agreement", "different states", nil,
+			operations{newPathRead("first"), newPathRead("second", markWest)},
+			operations{newPathRead("first"), newPathRead("first", markWest), newPathRead("second", withKey("other"))}},
+		{"agreement", "unreadable file after a lost write", eastCut,
+			operations{newWrite(12, 13, 7, markFailed), newPathRead("", markFailed)},
+			operations{newWrite(12, 13, 7, markFailed), newPathRead("first")}},
 		{"availability", "one slow step", nil,
 			operations{newWrite(1, 41, 7, withStepEnd(5))},
 			operations{newWrite(1, 41, 7, withStepEnd(20))}},

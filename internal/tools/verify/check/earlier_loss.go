@@ -8,7 +8,7 @@ import (
 	"github.com/kivane/kivo/internal/tools/verify/history"
 )
 
-// A mount reports a lost write to later calls, however long after the fault they come.
+// A mount reports a lost write to a later fsync or rename, however long after the fault that comes.
 
 func isExcusedFailure(run *history.History, o *operation) bool {
 	return o.Outcome == history.Failed && (isImpaired(run.Faults, o, o.Start, o.End) || isRefusedByFullVolume(run.Faults, o))
@@ -32,15 +32,22 @@ func mayReportEarlierLoss(run *history.History, o *operation) bool {
 
 // mayRefuseUnsavedFile reports whether o is the refused open of a new file, whose write a fault has made
 // fail on that mount, and that no mount had saved when o started. An fsync that reports the loss ends that excuse.
+// It lasts RecoveryLimit from that failure or from the start of the mount's session, and never covers the audit.
 func mayRefuseUnsavedFile(run *history.History, o *operation) bool {
 	workloads := []history.Workload{history.Save, history.Edits, history.Append, history.Removals}
-	if !o.IsRefusedRead() || !slices.Contains(workloads, o.Workload) {
+	if !o.IsRefusedRead() || o.IsAudit || !slices.Contains(workloads, o.Workload) {
 		return false
+	}
+	var sessionStart history.Time
+	for _, session := range run.Sessions {
+		if session.Mount == o.Mount && session.Start <= o.End {
+			sessionStart = max(sessionStart, session.Start)
+		}
 	}
 	writes := filterOperations(run.Operations, func(write *operation) bool { return write.Kind == history.Write && isSameFile(write, o) })
 	return !slices.ContainsFunc(writes, func(write *operation) bool { return write.IsSuccessful() && write.Precedes(o) }) &&
 		slices.ContainsFunc(writes, func(lost *operation) bool {
-			return lost.Mount == o.Mount && lost.Start < o.End && !strings.HasPrefix(lost.Error, "open ") &&
+			return lost.Mount == o.Mount && lost.Start < o.End && o.Start <= max(lost.End, sessionStart).Add(RecoveryLimit) &&
 				isExcusedFailure(run, lost) && !isReportedByFsync(run, lost, o)
 		})
 }

@@ -123,7 +123,9 @@ func TestOnlyTheMountThatLostAnUnsavedFileMayRefuseIt(t *testing.T) {
 		"read on another mount":  {func(_, _, read *operation) { read.Mount = "west-0" }, false},
 		"read of another file":   {func(_, _, read *operation) { read.Key = "third" }, false},
 		"failure after the open": {func(_, _, read *operation) { read.Error = "read path: input/output error" }, false},
-		"no accepted write":      {func(lost, _, _ *operation) { lost.Error = "open path: input/output error" }, false},
+		"failed open":            {func(lost, _, _ *operation) { lost.Error = "open path: input/output error" }, true},
+		"read of the audit":      {func(_, _, read *operation) { read.IsAudit = true }, false},
+		"read after the limit":   {func(lost, _, read *operation) { read.Start = lost.End.Add(RecoveryLimit + 1) }, false},
 		"loss reported by a later fsync": {func(lost, sync, _ *operation) {
 			sync.Mount, sync.Key, sync.Method = lost.Mount, lost.Key, history.MethodFsync
 			sync.Outcome, sync.Error = history.Failed, "sync path: input/output error"
@@ -136,9 +138,9 @@ func TestOnlyTheMountThatLostAnUnsavedFileMayRefuseIt(t *testing.T) {
 				Start: history.Time(0).Add(start), End: history.Time(0).Add(start + time.Second),
 			}
 		}
-		lost, save := newOperation(0, history.Write, "close path: input/output error"), newOperation(time.Minute, history.Write, "")
+		lost, save := newOperation(0, history.Write, "close path: input/output error"), newOperation(10*time.Second, history.Write, "")
 		save.Mount, save.Key, save.Outcome = "west-0", "other", history.Completed
-		read := newOperation(2*time.Minute, history.Read, "open path: input/output error")
+		read := newOperation(20*time.Second, history.Read, "open path: input/output error")
 		test.adjust(lost, save, read)
 		run := &history.History{
 			Faults:     []*history.Fault{{Kind: "kill-mount", End: history.Time(0).Add(time.Second), Impaired: []string{"east-0"}}},

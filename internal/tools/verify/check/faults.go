@@ -1,7 +1,6 @@
 package check
 
 import (
-	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -102,9 +101,6 @@ func checkAvailability(finding *Finding, run *history.History) {
 			finding.addViolation([]*operation{o}, "a call never returned")
 			continue
 		}
-		if o.Method == history.MethodRemovePlaceholder && (!o.IsSuccessful() || !followsLostCreate(run, o)) {
-			finding.addViolation([]*operation{o}, "a lookup failed with EIO, although its mount lost no create in a removed directory there")
-		}
 		start := o.Start
 		if o.LockID != history.NoValue {
 			start = starts[o.LockID]
@@ -139,18 +135,6 @@ func checkAvailability(finding *Finding, run *history.History) {
 				stall.Round(time.Millisecond), RecoveryLimit)
 		}
 	}
-}
-
-// followsLostCreate reports whether a save at or below the key of removal has failed on the same mount, and its directory may have been removed.
-func followsLostCreate(run *history.History, removal *operation) bool {
-	return slices.ContainsFunc(run.Operations, func(save *operation) bool {
-		directory := path.Dir(save.Key)
-		return save.Kind == history.Write && !save.IsCompleted() && save.Mount == removal.Mount && save.Workload == removal.Workload &&
-			(save.Key == removal.Key || directory == removal.Key) &&
-			slices.ContainsFunc(run.Operations, func(o *operation) bool {
-				return o.Method == history.MethodRemove && o.Key == directory && o.Result.Errno == ""
-			})
-	})
 }
 
 // measureStall returns the longest time for which one step of o waited while no fault began and none impaired its mount.

@@ -60,8 +60,10 @@ func newReport(run *history.History) *Report {
 		}
 		report.Faults[fault.Kind] = summary
 	}
-	if completedCount := report.OperationCount - report.UnknownCount; float64(completedCount) <= minCompletedShare*float64(report.OperationCount) {
-		report.InconclusiveReasons = append(report.InconclusiveReasons, fmt.Sprintf("only %d of %d operations completed", completedCount, report.OperationCount))
+	// The reads of every path would hide that the workloads made little progress.
+	totalCount := len(filterOperations(run.Operations, func(o *operation) bool { return o.Workload != history.Agreement }))
+	if completedCount := max(0, totalCount-report.UnknownCount); float64(completedCount) <= minCompletedShare*float64(totalCount) {
+		report.InconclusiveReasons = append(report.InconclusiveReasons, fmt.Sprintf("only %d of %d operations completed", completedCount, totalCount))
 	}
 	if first := slices.IndexFunc(run.Operations, func(o *operation) bool { return o.IsAudit }); first >= 0 &&
 		slices.ContainsFunc(run.Operations[first:], func(o *operation) bool { return !o.IsAudit }) {

@@ -55,6 +55,9 @@ const (
 	DirectoryTimes Workload = "directory-times"
 )
 
+// Agreement labels the part of every audit that reads each path of the run. Its keys are relative to the run's directory.
+const Agreement Workload = "agreement"
+
 const (
 	// SpoolQueue is the Key of operations on the directory of unclaimed jobs.
 	SpoolQueue = "new"
@@ -64,8 +67,6 @@ const (
 	MovedDirectoryCount = 6
 	// MethodRemove marks a Stage of the Removals workload that removes or replaces the directory Key.
 	MethodRemove = "remove"
-	// MethodRemovePlaceholder marks a Stage that unlinks Key, because its mount shows the placeholder of a lost create there.
-	MethodRemovePlaceholder = "remove-placeholder"
 	// MethodCloseSaved marks a Browse that closes a descriptor whose writes an fsync has saved.
 	MethodCloseSaved = "close"
 	// MethodPlainPrefix starts the method of a Create without O_EXCL, which opens an existing file. The rest names the call that ends it.
@@ -137,6 +138,8 @@ type Result struct {
 	Values []Value  `json:"values,omitempty"`
 	Size   int64    `json:"size,omitempty"`
 	Type   FileType `json:"type,omitempty"`
+	// State describes the attributes and the content of a path, for comparison between mounts.
+	State string `json:"state,omitempty"`
 	// Damage describes data that is not the whole content of one write.
 	Damage string `json:"damage,omitempty"`
 	// StepEnds split a long sequence of system calls, so that each is timed by itself. They are kept if it fails.
@@ -238,6 +241,7 @@ func (o *Operation) String() string {
 	}
 	appendField(&text, "size", o.Result.Size)
 	appendField(&text, "type", o.Result.Type)
+	appendField(&text, "state", o.Result.State)
 	appendField(&text, "damage", o.Result.Damage)
 	return text.String()
 }

@@ -54,17 +54,12 @@ func (c *client) runStep(step func(*client)) {
 	step(c)
 }
 
-// call runs and records one operation. During the audit it repeats a failed operation, except a read that a mount with a session
-// refuses. That is permanent for a file that lost writes before its first save, and the availability check reports any other.
+// call runs and records one operation. During the audit it repeats a failed operation, so that the other checks get a result.
+// The availability check reports each such failure.
 func (c *client) call(operation history.Operation, run func(*history.Result) error) *history.Operation {
-	for hasSession := false; ; {
-		recorded := c.callOnce(operation, run)
-		if recorded.IsCompleted() || !c.IsAudit || c.ctx.Err() != nil || hasSession && recorded.IsRefusedRead() {
+	for {
+		if recorded := c.callOnce(operation, run); recorded.IsCompleted() || !c.IsAudit || c.ctx.Err() != nil {
 			return recorded
-		}
-		if recorded.IsRefusedRead() {
-			_, err := os.Lstat(c.getPath(operation.Key))
-			hasSession = err == nil
 		}
 	}
 }

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"cmp"
-	"errors"
 	"os"
 	"path"
 	"slices"
@@ -24,26 +23,11 @@ var removalsDefinition = definition{
 	audit: func(c *client) {
 		c.auditEach(c.findNames("targets"), func(c *client, name string) {
 			directory := path.Join("targets", name)
-			if c.removePlaceholder(directory) {
-				return
-			}
 			for _, file := range c.findNames(directory) {
-				if key := path.Join(directory, file); !c.removePlaceholder(key) {
-					auditFile(c, key)
-				}
+				auditFile(c, path.Join(directory, file))
 			}
 		})
 	},
-}
-
-// removePlaceholder unlinks key if its lookup fails with EIO, and reports whether it has. The check of availability requires a lost create for that.
-func (c *client) removePlaceholder(key string) bool {
-	if _, err := os.Lstat(c.getPath(key)); !errors.Is(err, unix.EIO) {
-		return false
-	}
-	return c.call(history.Operation{Kind: history.Stage, Key: key, Method: history.MethodRemovePlaceholder}, func(result *history.Result) error {
-		return expectErrno(result, retryInterrupted(func() error { return unix.Unlink(c.getPath(key)) }), unix.EISDIR, unix.ENOENT)
-	}).IsSuccessful()
 }
 
 func saveInDirectory(c *client) {

@@ -125,6 +125,8 @@ type Config struct {
 	Clock           history.Clock      `json:"clock"`
 	// IsAudit makes the worker read the final state once instead of running steps.
 	IsAudit bool `json:"is_audit"`
+	// AuditDelay is the time from the first answer of the mount to the audit.
+	AuditDelay time.Duration `json:"audit_delay"`
 }
 
 type worker struct {
@@ -153,25 +155,39 @@ func Run(ctx context.Context, config Config) error {
 	defer abort(nil)
 	owner := &worker{Config: config, writer: writer, abort: abort}
 
+	if config.IsAudit {
+		owner.runAudit(ctx)
+	} else {
+		owner.runSteps(ctx)
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, errRecording) {
+		err = cause
+	}
+	return errors.Join(err, writer.Close())
+}
+
+func (w *worker) runAudit(ctx context.Context) {
+	w.newClient(ctx, history.Agreement, 0).runStep(waitForAgreement)
 	var group sync.WaitGroup
-	for _, name := range config.Workloads {
-		if config.IsAudit {
-			group.Go(func() { owner.newClient(ctx, name, 0).runStep(auditWorkload) })
-			continue
-		}
+	for _, name := range w.Workloads {
+		group.Go(func() { w.newClient(ctx, name, 0).runStep(auditWorkload) })
+	}
+	group.Go(func() { w.newClient(ctx, history.Agreement, 1).runStep(auditRunDirectory) })
+	group.Wait()
+}
+
+func (w *worker) runSteps(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, name := range w.Workloads {
 		for index, step := range definitions[name].newSteps() {
 			group.Go(func() {
-				for client := owner.newClient(ctx, name, index); ctx.Err() == nil; {
+				for client := w.newClient(ctx, name, index); ctx.Err() == nil; {
 					client.runStep(step)
 				}
 			})
 		}
 	}
 	group.Wait()
-	if cause := context.Cause(ctx); errors.Is(cause, errRecording) {
-		err = cause
-	}
-	return errors.Join(err, writer.Close())
 }
 
 func (w *worker) newClient(ctx context.Context, name history.Workload, index int) *client {
@@ -181,6 +197,10 @@ func (w *worker) newClient(ctx context.Context, name history.Workload, index int
 
 func auditWorkload(c *client) {
 	definitions[c.workload].audit(c)
+	c.recordAuditEnd()
+}
+
+func (c *client) recordAuditEnd() {
 	if c.ctx.Err() == nil {
 		c.call(history.Operation{Kind: history.AuditEnd}, func(*history.Result) error { return nil })
 	}
