@@ -51,6 +51,7 @@ Bugs:
 - [Write leases: logged rights, local grants and fencing tokens](write-leases.md)
 - [Accepted creates](accepted-creates.md)
 - [Lost creates](lost-creates.md)
+- [The first write waits for the create](first-write.md)
 - [Failed commits, lost writes and a full volume](failed-commits.md)
 - [Which incomplete files cannot be read](first-save-rule.md)
 - [Writer registration is removed](writer-registration-removed.md)
@@ -60,6 +61,9 @@ Bugs:
 Bugs:
 
 - [Buffered creates](bug-buffered-creates.md)
+- [After one partition, a mount could never read files that all others read](bug-mounts-disagree.md)
+- [Removals in other directories failed a create](bug-removals-refuse-create.md)
+- [A lost create was restored under another mount's lock, or past a `chmod`](bug-restored-create.md)
 - [Change times](bug-change-times.md)
 - [The return of a lease waited for a right or a grant](bug-lease-return-waits-for-grant.md)
 - [A copy published an incomplete file after a rename that left no record](bug-copy-after-unrecorded-rename.md)
@@ -459,5 +463,6 @@ Bugs:
 
 Bugs:
 
+- [`kivo verify` passed while mounts disagreed](bug-audit-excuses-unreadable-files.md)
 - [`kivo verify` excused failures that the promises do not](bug-excused-failures-in-verify.md)
 - [`kivo verify` failed on a starved host without a broken promise](bug-verify-false-alarms.md)

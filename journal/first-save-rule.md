@@ -1,5 +1,7 @@
 # Which incomplete files cannot be read
 
+This is the rule of version 4. Version 5 [bounds it in time](bug-mounts-disagree.md).
+
 **Problem.** PHP and Python copy a file after any error of its `rename`, and so replace a saved file with one that lost writes. The mount refused the open of the process that it
 took for the copier, by process ID, start time, `O_EXCL` and a timer of a minute. It missed moves between bind mounts and renames that died with the daemon,
 and hid saved bytes from every caller without a process ID.

@@ -1,5 +1,7 @@
 # Lost creates
 
+This is the design of version 4. Version 5 [replaced it](first-write.md), and most of its scripts.
+
 **Problem.** [Accepted creates](accepted-creates.md) reached the floor of a save, and were turned off because an independent test found three failures, each with one partition.
 
 | Script in `regression/creates` | Trigger | Result |
