@@ -7,3 +7,6 @@
   The restore does not move the root back: the snapshot's path gets a separate copy, and the run fails with the reason.
 - **Tests.** `connectors/restore_empties_renamed_tenant`, `TestReplacedTreeKeepsTheFilesOfItsTenant`.
 - **Cost.** One read of attributes per removed directory, or two inside a tenant. By system calls, a mount of version 4 cannot report a tenant's root.
+
+An independent test of the fix found that `kivo extract --replace` checked only after its exchange, which had moved the live tenant into `.kivo-partial-*`.
+It now checks every directory of the old tree first, at the cost of one more listing of each. `regression/connectors/extract_moves_tenant_to_staging.py` shows it.

@@ -11,3 +11,6 @@
 - **Tests.** `connectors/resumed_restore_keeps_unfinished_attributes`, `TestRepeatedRestoreOfMissingFilesEqualsAnUninterruptedOne`, `TestRestoreOfMissingNamesLinksOnlyUnchangedFiles`.
 - **Cost.** With `--keep-existing`, two commits per missing tree, and a second walk of the existing tree if a hard link is missing. One rename per missing parent.
   A `chmod` of a directory in an unfinished tree, between the two runs, is undone.
+
+An independent test of the fix found the same mistake for FIFOs and symbolic links, which got their final name before their attributes. Under `--keep-existing` they are now
+published by a rename too, which costs one commit each. `regression/connectors/resumed_restore_keeps_unfinished_special_files.py` shows it.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -57,6 +58,11 @@ func Extract(ctx context.Context, archive Archive, destination string, options O
 		}
 		if err != nil {
 			return err
+		}
+		if replaced != nil {
+			if t.checkReplaceable(ctx, parent, replaced.getDirectoryEntry()); t.progress.Failed.Load() > 0 {
+				return fmt.Errorf("a part of %q cannot be removed, so it is unchanged", destination)
+			}
 		}
 		t.removeAbandonedStagings(ctx, parent, name)
 		tree, err := archivetree.Read(ctx, archive.Input, archive.Options)
@@ -130,6 +136,29 @@ func checkExtractionTarget(ctx context.Context, archive Archive, parent director
 		return owner, checkEmpty(ctx, existing, "--replace")
 	}
 	return owner, nil
+}
+
+// checkReplaceable reports a failure for each directory at or below child that the exchange would move away, and that could not be removed then.
+func (t *transfer) checkReplaceable(ctx context.Context, parent directory, child client.DirectoryEntry) {
+	opened, err := parent.openDirectory(ctx, child)
+	var children []client.DirectoryEntry
+	if err == nil {
+		defer opened.close()
+		if err = t.checkTreeRemovable(ctx, opened); err == nil {
+			children, err = opened.listEntries(ctx, "")
+		}
+	}
+	// An empty directory need not be readable.
+	if !isAbsent(err) && !errors.Is(err, syscall.EACCES) {
+		t.reportFailure(ctx, parent.getPath(child.Name), err)
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, subdirectory := range children {
+		if subdirectory.Type == syscall.S_IFDIR {
+			t.spawn(&group, func() { t.checkReplaceable(ctx, opened, subdirectory) })
+		}
+	}
 }
 
 // publishTree gives the directory stagingName the name. If isReplacing, a former tree of that name gets stagingName.

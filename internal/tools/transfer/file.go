@@ -110,8 +110,8 @@ func (t *transfer) copyAlone(ctx context.Context, current item) {
 	var copied *entry
 	var err error
 	for attempt := 1; ; attempt++ {
-		// A symbolic link or special file has its content from the start.
-		isDirect := current.existing == nil && current.source.getType() != syscall.S_IFREG
+		// A symbolic link or special file has its content from the start. Its attributes follow, and a run that keeps it would never set them.
+		isDirect := current.existing == nil && current.source.getType() != syscall.S_IFREG && !t.KeepsExisting
 		err = t.publishWithinQuota(ctx, current, func(isReplacement bool) error {
 			return t.publishInode(ctx, current, isDirect, func(name string) (err error) {
 				if copied, err = t.createCopy(ctx, current, name, attempt == maxAttemptCount, isReplacement); err == nil {
