@@ -46,9 +46,9 @@ func (service *Service) confirmRegistry(ctx context.Context) bool {
 	return err == nil && service.guard.Confirm(registry, request.KnownChangeId, sendTime)
 }
 
-// getConnectedReplica returns nil unless this node has a replica that knows a leader.
+// getConnectedReplica returns nil unless this node has a replica that knows a leader and can apply.
 func (service *Service) getConnectedReplica() *replica {
-	if replica := service.replica.Load(); replica != nil && replica.group.GetRole().Leader != 0 {
+	if replica := service.replica.Load(); replica != nil && replica.group.GetRole().Leader != 0 && !service.config.IsDiskHung() {
 		return replica
 	}
 	return nil

@@ -65,6 +65,8 @@ type Config struct {
 	Shards     Shards
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// IsDiskHung reports whether the disk of the local replica hangs. It must not block.
+	IsDiskHung func() bool
 	// SupportedVersion is the latest cluster version that the node reports.
 	SupportedVersion volume.ClusterVersion
 	// RaiseDataFormat durably closes the node's data directory to builds that lack version.

@@ -29,7 +29,7 @@ func (node *Node) startControl() error {
 		Region: node.Region, ClusterMap: node.ClusterMap, Shards: controlShards{node},
 		Connect: func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
 		Logger:  node.Logger, Registerer: node.Metrics, SupportedVersion: node.SupportedVersion, RaiseDataFormat: node.raiseDataFormat,
-		ExecuteSnapshotCommand: node.executeSnapshotCommand, Tenants: tenantShards{node},
+		ExecuteSnapshotCommand: node.executeSnapshotCommand, Tenants: tenantShards{node}, IsDiskHung: node.isMetadataHung,
 	})
 	node.raftHost.RegisterControlFactory(node.control.NewStateMachine)
 	controlpb.RegisterControlServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), bootstrapGuard{node.control.NewClientServer(), node})
