@@ -198,6 +198,7 @@ func (watcher *directoryWatcher) scanDirectories(ctx context.Context) {
 	defer watcher.mu.Unlock()
 	watcher.schedule.endScan(time.Now())
 	watcher.used, watcher.usedTime = used, watcher.schedule.startTime
+	watcher.fileSystem.tree.EvictUnused(watcher.mayBeInUseLocked)
 	for _, barrier := range barriers {
 		go watcher.resolveBarrier(ctx, barrier, used)
 	}

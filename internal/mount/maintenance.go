@@ -40,6 +40,7 @@ func (server *server) runMaintenance(ctx context.Context) {
 		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime)
 		recordCount += fileSystem.files.settleFiles(fileSystem.isCommittedOrMarkedLost)
 		recordCount += server.retireIdleWorkers(now)
+		hasNameWork := fileSystem.maintainNames(ctx)
 		renewer.renewFiles(ctx)
 		if fileSystem.splitAppends.count.Load() > 0 {
 			renewer.goroutines.Go(fileSystem.finishEndedAppends)
@@ -51,7 +52,7 @@ func (server *server) runMaintenance(ctx context.Context) {
 			trimTime = now
 			go server.trimMemory()
 		}
-		if recordCount == 0 && !activeTime.After(trimTime) && len(server.getCalls()) == 0 {
+		if recordCount == 0 && !hasNameWork && !activeTime.After(trimTime) && len(server.getCalls()) == 0 {
 			select {
 			case <-server.activated:
 			case <-ctx.Done():

@@ -5,6 +5,7 @@ A process then opens the name with O_CREAT | O_EXCL, and gets EEXIST. Expected: 
 detached, and the name shows the file below it. --control does not kill the daemon. --directory uses a directory and mkdir,
 and --one-name a file without a second link. --many-links looks up 20 links. With --removed-link the daemon lives, and another
 mount removes the second link after its lookup. With --moved, another mount has moved the directory from another parent.
+With --at-once, the create follows the restart without a pause.
 """
 
 import contextlib
@@ -12,11 +13,21 @@ import os
 import signal
 import sys
 import time
+from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
 from extra_mount import ExtraMount
+from polling import wait_until
 
 USES_DIRECTORY = "--directory" in sys.argv or "--moved" in sys.argv
+# Twice the time for which docs/reference/kernel-limits.md allows the detachment.
+EXPIRY_DELAY = 6
+
+
+def is_served(mount: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return bool(os.statvfs(mount))
+    return False
 
 
 def check(is_control: bool) -> None:
@@ -46,8 +57,9 @@ def check(is_control: bool) -> None:
             (cluster.west / links[0].name).unlink()
         elif not is_control:
             signal.pidfd_send_signal(hidden_mount.daemon_pidfd, signal.SIGKILL)
-        time.sleep(3)
-        os.statvfs(mount)  # Waits for the next daemon.
+        wait_until(lambda: is_served(mount), "the next daemon answers")
+        if "--at-once" not in sys.argv:
+            time.sleep(EXPIRY_DELAY)
         with contextlib.suppress(FileExistsError):
             if USES_DIRECTORY:
                 target.mkdir()

@@ -1,6 +1,7 @@
 package dentry
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -11,11 +12,16 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// An evicted name becomes unknown, which is a conflict for every target but the settled name.
-const (
-	maxHistoryNodeCount = 1 << 17
-	maxHistoryNameCount = 8
-)
+// HistoryOptions configures a [NameHistory].
+type HistoryOptions struct {
+	// MaxNodeCount is the number of records above which EvictUnused removes some. MaxNameCount bounds the names of one.
+	MaxNodeCount, MaxNameCount int
+	// MaxTimeout bounds an entry timeout. GracePeriod bounds the time by which one can outlast the daemon's record of it.
+	MaxTimeout, GracePeriod time.Duration
+	// HasHiddenCallers is set if the lookup of any call may have to be taken for that of a rename.
+	HasHiddenCallers bool
+	IsInKernel       func(client.Inode) bool
+}
 
 // servedName is a name that the kernel may have resolved to a node.
 type servedName struct {
@@ -28,13 +34,16 @@ type servedName struct {
 
 type nodeNames struct {
 	names []servedName // The latest is last.
-	// hasUnknownSource is set if a rename can have a name that is not listed as its source.
-	hasUnknownSource bool
+	// unknownExpiry is servedName.expiry of the sources that are not listed, or zero if there are none.
+	unknownExpiry time.Time
+	// isEvictionDeferred is set once an eviction has kept the record for a probe.
+	isEvictionDeferred bool
 	// isComplete is set if the kernel has no entry of the node under a name that is not listed.
 	isComplete bool
 	slot       *supervisor.NodeSlot
-	// mutationTime is when a request last began that held the lock of this directory.
-	mutationTime time.Time
+	// exclusionTime precedes the last instant at which no rename was known to be between its lookups in this directory.
+	exclusionTime time.Time
+	useTime       time.Time
 }
 
 func (node *nodeNames) findName(name client.Name) int {
@@ -45,30 +54,44 @@ func (node *nodeNames) findName(name client.Name) int {
 // A name is removed by FORGET or by a local mutation. A mutation in its own or the target's
 // directory after its timeout rules it out, because a rename holds both locks throughout.
 //
-// The latest name of a node is settled if it has no such conflict. That is kept as long as the
-// node, so that the loss of a record or a restart of the daemon gives an unchanged name no conflict.
+// A probe that finds the lock free does the same; see TakeDueProbes.
+//
+// The names that an eviction or a restart of the daemon has lost are unknown sources, which are ruled out in the same way.
+// The latest name of a node is settled if it has no conflict. That is kept as long as the node, so such a loss gives an unchanged name none.
 type NameHistory struct {
-	isInKernel func(client.Inode) bool
-	// gracePeriod bounds the time by which an entry timeout in the kernel can outlast the daemon's record of it.
-	gracePeriod time.Duration
+	options HistoryOptions
 
-	mu      sync.Mutex
-	slots   nodeSlotTable
+	mu    sync.Mutex
+	slots nodeSlotTable
+	// byInode has no limit of its own; see EvictUnused.
 	byInode *simplelru.LRU[client.Inode, *nodeNames]
 	byName  map[client.Name]client.Inode
 	// hasEvictedNames is set once a limit has removed a name.
 	hasEvictedNames bool
+	// lostExpiry is the latest servedName.expiry in the evicted records and those of previous daemons.
+	lostExpiry time.Time
+	// probeTimes holds, by directory, the times after which a probe of its lock would rule out sources.
+	probeTimes map[client.Inode]probeRange
 }
 
 // NewNameHistory adopts the node slots of previous daemons.
-func NewNameHistory(shared *supervisor.HandleTable, gracePeriod time.Duration, isInKernel func(client.Inode) bool) *NameHistory {
-	history := &NameHistory{slots: adoptNodeSlots(shared), isInKernel: isInKernel, gracePeriod: gracePeriod}
-	history.byName = make(map[client.Name]client.Inode)
-	history.byInode, _ = simplelru.NewLRU(maxHistoryNodeCount, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
+func NewNameHistory(shared *supervisor.HandleTable, options HistoryOptions) *NameHistory {
+	history := &NameHistory{
+		options: options, slots: adoptNodeSlots(shared), byName: make(map[client.Name]client.Inode), probeTimes: make(map[client.Inode]probeRange),
+	}
+	history.byInode, _ = simplelru.NewLRU(math.MaxInt, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
 		for _, served := range node.names {
 			history.unlistNameLocked(served.name, inode)
 		}
 	})
+	if history.lostExpiry = time.Now(); len(history.slots.byInode) > 0 || history.slots.isIncomplete {
+		history.lostExpiry = history.lostExpiry.Add(options.MaxTimeout + options.GracePeriod)
+	}
+	for directory, slot := range history.slots.byInode {
+		if slot.HasConflictingNames.Load() {
+			history.requestProbeLocked(directory, history.lostExpiry)
+		}
+	}
 	return history
 }
 
@@ -80,19 +103,25 @@ func (history *NameHistory) unlistNameLocked(name client.Name, inode client.Inod
 
 func (history *NameHistory) getNodeLocked(inode client.Inode) *nodeNames {
 	node, isKnown := history.byInode.Get(inode)
-	if isKnown {
-		return node
+	if !isKnown {
+		node = &nodeNames{slot: history.slots.byInode[inode], isComplete: true}
+		if node.slot != nil || history.slots.isIncomplete && history.options.IsInKernel(inode) {
+			node.unknownExpiry, node.isComplete = history.lostExpiry, false
+		}
+		if node.slot == nil {
+			node.slot = history.slots.addSlot(inode)
+		}
+		history.byInode.Add(inode, node)
 	}
-	slot := history.slots.byInode[inode]
-	isHeld := slot != nil || history.slots.isIncomplete && history.isInKernel(inode)
-	if slot == nil {
-		slot = history.slots.addSlot(inode)
-	}
-	node = &nodeNames{slot: slot, hasUnknownSource: isHeld, isComplete: !isHeld}
-	if history.byInode.Add(inode, node) {
-		history.hasEvictedNames = true
-	}
+	node.useTime, node.isEvictionDeferred = time.Now(), false
 	return node
+}
+
+func getLaterTime(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
 }
 
 // listNameLocked moves or adds name to the end of node.names.
@@ -101,8 +130,8 @@ func (history *NameHistory) listNameLocked(name client.Name, inode client.Inode,
 	if index := node.findName(name); index >= 0 {
 		served = node.names[index]
 		node.names = slices.Delete(node.names, index, index+1)
-	} else if len(node.names) == maxHistoryNameCount {
-		node.hasUnknownSource = node.hasUnknownSource || !node.names[0].replyTime.IsZero()
+	} else if len(node.names) == history.options.MaxNameCount {
+		node.unknownExpiry = getLaterTime(node.unknownExpiry, node.names[0].expiry)
 		node.isComplete, history.hasEvictedNames = false, true
 		history.unlistNameLocked(node.names[0].name, inode)
 		node.names = slices.Delete(node.names, 0, 1)
@@ -115,19 +144,25 @@ func (history *NameHistory) listNameLocked(name client.Name, inode client.Inode,
 func (history *NameHistory) AddName(name client.Name, entry *client.Entry, timeout time.Duration) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	node, settledHash := history.getNodeLocked(entry.Inode), hashName(name)
-	if sources, hasUnknown := history.getSourcesLocked(name, entry, node); len(sources) > 0 || hasUnknown {
+	node := history.getNodeLocked(entry.Inode)
+	served := history.addReferenceLocked(name, entry.Inode, node)
+	served.replyTime = node.useTime
+	if timeout > 0 {
+		timeout += history.options.GracePeriod
+	}
+	served.expiry = getLaterTime(served.expiry, served.replyTime.Add(timeout))
+
+	sources, hasUnknown := history.getSourcesLocked(name, entry.IsDirectory(), node)
+	settledHash := hashName(name)
+	if len(sources) > 0 || hasUnknown {
 		settledHash = 0
 	}
 	node.slot.SettledNameHash.Store(settledHash)
-
-	served, expiry := history.addReferenceLocked(name, entry.Inode, node), time.Now()
-	served.replyTime = expiry
-	if timeout > 0 {
-		expiry = expiry.Add(timeout + history.gracePeriod)
+	if hasUnknown {
+		history.requestProbeLocked(name.Directory, node.unknownExpiry)
 	}
-	if expiry.After(served.expiry) {
-		served.expiry = expiry
+	if history.options.HasHiddenCallers && len(node.names) > 1 {
+		history.watchConflictsLocked(node)
 	}
 }
 
@@ -182,7 +217,7 @@ func (history *NameHistory) NoteMutation(directory client.Inode) {
 	}
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	history.getNodeLocked(directory).mutationTime = time.Now()
+	history.getNodeLocked(directory).exclusionTime = time.Now()
 }
 
 // SettleName records that name resolved to inode, and then no rename to name was in progress, at some time after startTime.
@@ -238,26 +273,26 @@ func (history *NameHistory) RemoveName(name client.Name) {
 func (history *NameHistory) GetSources(target client.Name, entry *client.Entry) (sources []client.Name, hasUnknown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	return history.getSourcesLocked(target, entry, history.getNodeLocked(entry.Inode))
+	return history.getSourcesLocked(target, entry.IsDirectory(), history.getNodeLocked(entry.Inode))
 }
 
-func (history *NameHistory) getSourcesLocked(target client.Name, entry *client.Entry, node *nodeNames) (sources []client.Name, hasUnknown bool) {
+func (history *NameHistory) getSourcesLocked(target client.Name, isDirectory bool, node *nodeNames) (sources []client.Name, hasUnknown bool) {
 	if node.slot.SettledNameHash.Load() == hashName(target) {
 		return nil, false
 	}
 	wasLockedAfter := func(directory client.Inode, expiry time.Time) bool {
 		known, isKnown := history.byInode.Peek(directory)
-		return isKnown && expiry.Before(known.mutationTime)
+		return isKnown && expiry.Before(known.exclusionTime)
 	}
 	for _, served := range node.names {
 		// Between two parents, the rename lock keeps the kernel from making source and target one entry of a directory.
-		isHarmless := entry.IsDirectory() && served.name.Directory != target.Directory
+		isHarmless := isDirectory && served.name.Directory != target.Directory
 		isExcluded := wasLockedAfter(target.Directory, served.expiry) || wasLockedAfter(served.name.Directory, served.expiry)
 		if served.name != target && !served.replyTime.IsZero() && !isExcluded && !isHarmless {
 			sources = append(sources, served.name)
 		}
 	}
-	return sources, node.hasUnknownSource
+	return sources, !node.unknownExpiry.IsZero() && !wasLockedAfter(target.Directory, node.unknownExpiry)
 }
 
 func (history *NameHistory) ForgetNode(inode client.Inode, lookupCount uint64) {
@@ -268,7 +303,7 @@ func (history *NameHistory) ForgetNode(inode client.Inode, lookupCount uint64) {
 		return
 	}
 	remainingCount := slot.LookupCount.Load() - min(lookupCount, slot.LookupCount.Load())
-	if slot.LookupCount.Store(remainingCount); remainingCount == 0 && (!history.slots.isIncomplete || !history.isInKernel(inode)) {
+	if slot.LookupCount.Store(remainingCount); remainingCount == 0 && (!history.slots.isIncomplete || !history.options.IsInKernel(inode)) {
 		history.byInode.Remove(inode)
 		history.slots.freeSlot(slot)
 	}

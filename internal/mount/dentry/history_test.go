@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	testInode       client.Inode = 7
-	testGracePeriod              = time.Second
+	testInode    client.Inode = 7
+	testMaxCount              = 4
 )
+
+var testOptions = HistoryOptions{MaxNodeCount: testMaxCount, MaxNameCount: 3, MaxTimeout: time.Second, GracePeriod: time.Second}
 
 var testName = client.Name{Directory: 5, Name: "a"}
 
@@ -31,9 +33,8 @@ func newTestEntry() *client.Entry {
 }
 
 func TestNameHistory(t *testing.T) {
-	isInKernel := func(client.Inode) bool { return true }
 	entry := newTestEntry()
-	history := NewNameHistory(newHistoryTable(t), testGracePeriod, isInKernel)
+	history := NewNameHistory(newHistoryTable(t), testOptions)
 	target := client.Name{Directory: testName.Directory, Name: "target"}
 	assertSources := func(expected []client.Name, expectsUnknown bool) {
 		t.Helper()
@@ -51,7 +52,7 @@ func TestNameHistory(t *testing.T) {
 	history.ForgetNode(testInode, 3)
 	assertSources(nil, false)
 
-	for index := range maxHistoryNameCount + 1 {
+	for index := range testOptions.MaxNameCount + 1 {
 		history.AddName(client.Name{Directory: testName.Directory, Name: fmt.Sprint(index)}, entry, 0)
 	}
 	_, hasUnknown := history.GetSources(target, entry)
@@ -59,7 +60,7 @@ func TestNameHistory(t *testing.T) {
 
 	// A mutation rules out only a source that the kernel must look up again.
 	for timeout, expected := range map[time.Duration][]client.Name{0: nil, time.Minute: {testName}} {
-		history = NewNameHistory(newHistoryTable(t), testGracePeriod, isInKernel)
+		history = NewNameHistory(newHistoryTable(t), testOptions)
 		history.AddName(testName, entry, timeout)
 		time.Sleep(time.Millisecond)
 		history.NoteMutation(target.Directory)
@@ -68,7 +69,7 @@ func TestNameHistory(t *testing.T) {
 		assertSources([]client.Name{testName}, false)
 	}
 
-	history = NewNameHistory(history.slots.shared, testGracePeriod, isInKernel)
+	history = NewNameHistory(history.slots.shared, testOptions)
 	assertSources(nil, true)
 	history.SettleName(target, testInode, time.Now())
 	assertSources(nil, false)
@@ -76,7 +77,7 @@ func TestNameHistory(t *testing.T) {
 	// The only name of a node is no conflict for later daemons, and every other name is one.
 	history.AddName(target, entry, 0)
 	for range 2 {
-		history = NewNameHistory(history.slots.shared, testGracePeriod, isInKernel)
+		history = NewNameHistory(history.slots.shared, testOptions)
 		assertSources(nil, false)
 		_, hasUnknown = history.GetSources(testName, entry)
 		assert.True(t, hasUnknown)
@@ -90,31 +91,32 @@ func hasConflict(history *NameHistory, target client.Name, entry *client.Entry) 
 }
 
 func TestSettledNameLastsAsLongAsItsNode(t *testing.T) {
-	history, entry := NewNameHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
+	history, entry := NewNameHistory(newHistoryTable(t), testOptions), newTestEntry()
 	other := client.Name{Directory: testName.Directory, Name: "other"}
 	history.AddName(testName, entry, 0)
 	require.False(t, history.HasEvictedNames())
-	for index := range client.Inode(maxHistoryNodeCount) {
+	for index := range client.Inode(testMaxCount) {
 		history.AddCreatedName(other, testInode+1+index)
 	}
+	history.evictNode(testInode, false, time.Now())
 	require.False(t, history.byInode.Contains(testInode))
 	assert.True(t, history.HasEvictedNames())
 	for range 2 {
 		assert.False(t, hasConflict(history, testName, entry))
 		assert.True(t, hasConflict(history, other, entry))
-		history = NewNameHistory(history.slots.shared, testGracePeriod, nil)
+		history = NewNameHistory(history.slots.shared, testOptions)
 	}
 
 	history.AddName(other, entry, 0)
-	history = NewNameHistory(history.slots.shared, testGracePeriod, nil)
+	history = NewNameHistory(history.slots.shared, testOptions)
 	assert.True(t, hasConflict(history, testName, entry))
 
 	history.ForgetNode(testInode, 2)
-	assert.NotContains(t, NewNameHistory(history.slots.shared, testGracePeriod, nil).slots.byInode, testInode)
+	assert.NotContains(t, NewNameHistory(history.slots.shared, testOptions).slots.byInode, testInode)
 }
 
 func TestLookupSettlesNothingAfterALaterSource(t *testing.T) {
-	history, entry := NewNameHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
+	history, entry := NewNameHistory(newHistoryTable(t), testOptions), newTestEntry()
 	target, startTime := client.Name{Directory: testName.Directory, Name: "target"}, time.Now()
 	history.AddName(testName, entry, 0)
 	history.SettleName(target, testInode, startTime)
@@ -122,7 +124,7 @@ func TestLookupSettlesNothingAfterALaterSource(t *testing.T) {
 }
 
 func TestMutationInTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
-	history, entry := NewNameHistory(newHistoryTable(t), testGracePeriod, nil), newTestEntry()
+	history, entry := NewNameHistory(newHistoryTable(t), testOptions), newTestEntry()
 	target := client.Name{Directory: testName.Directory + 100, Name: "target"}
 	history.NoteMutation(testName.Directory)
 	history.AddName(testName, entry, 0)
@@ -133,7 +135,7 @@ func TestMutationInTheSourceDirectoryRulesOutEarlierSources(t *testing.T) {
 }
 
 func TestEqualAttributesProveNoLink(t *testing.T) {
-	history, link := NewNameHistory(newHistoryTable(t), testGracePeriod, nil), client.Name{Directory: testName.Directory, Name: "link"}
+	history, link := NewNameHistory(newHistoryTable(t), testOptions), client.Name{Directory: testName.Directory, Name: "link"}
 	entry := &client.Entry{Attributes: client.Attributes{Inode: testInode, LinkCount: 2, ChangeTime: time.Unix(1, 0)}}
 	history.AddName(testName, entry, 0)
 	assert.True(t, hasConflict(history, link, entry))

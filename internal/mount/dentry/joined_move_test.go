@@ -11,7 +11,7 @@ import (
 
 func TestOnlyTheSecondLookupOfAThreadShowsAFailedMove(t *testing.T) {
 	const root, oldParent, moved, child client.Inode = 1, 2, 3, 4
-	tree := NewTree(newHistoryTable(t), MoveTimeouts{Retry: time.Hour})
+	tree := NewTree(newHistoryTable(t), testMaxCount, MoveTimeouts{Retry: time.Hour})
 	tree.ClaimPosition(oldParent, client.Name{Directory: root, Name: "old"})
 	tree.ClaimPosition(moved, client.Name{Directory: oldParent, Name: "moved"})
 	tree.ClaimPosition(child, client.Name{Directory: oldParent, Name: "child"})

@@ -3,6 +3,7 @@
 package dentry
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -14,20 +15,21 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// maxTrackedDirectoryCount bounds the directories whose position is remembered.
-const maxTrackedDirectoryCount = 1 << 17
-
-// Tree remembers where the kernel has each directory, until it forgets the node.
+// Tree remembers where the kernel has each directory, until it forgets the node or EvictUnused removes it.
 // A directory node has one position in the kernel, even after its entry has been invalidated.
 type Tree struct {
 	// shared keeps the parents, but not the names, for later daemons.
 	shared   *supervisor.HandleTable
 	timeouts MoveTimeouts
+	// maxCount is the number of positions above which EvictUnused removes some.
+	maxCount int
 
 	mu        sync.Mutex
 	positions *simplelru.LRU[client.Inode, *Position]
 	// byName lists the directories whose position has each name. Other mounts' changes can leave several.
 	byName map[client.Name][]client.Inode
+	// childCounts counts the positions in each directory.
+	childCounts map[client.Inode]int
 	// mutationCounts counts the requests in progress that hold the lock of each directory.
 	mutationCounts map[client.Inode]int
 	// attempts holds, by thread, a move that is not known to have succeeded. All threads outside the PID namespace are 0.
@@ -65,10 +67,12 @@ func (known *Position) countReply() {
 }
 
 // NewTree returns a tree without positions. shared has the parents that previous daemons knew.
-func NewTree(shared *supervisor.HandleTable, timeouts MoveTimeouts) *Tree {
+func NewTree(shared *supervisor.HandleTable, maxCount int, timeouts MoveTimeouts) *Tree {
 	tree := &Tree{
 		shared:         shared,
 		timeouts:       timeouts,
+		maxCount:       maxCount,
+		childCounts:    make(map[client.Inode]int),
 		byName:         make(map[client.Name][]client.Inode),
 		mutationCounts: make(map[client.Inode]int),
 		attempts:       make(map[uint32]moveAttempt),
@@ -77,17 +81,20 @@ func NewTree(shared *supervisor.HandleTable, timeouts MoveTimeouts) *Tree {
 		tree.setNameLocked(directory, removed, client.Name{})
 		close(removed.Forgotten)
 	}
-	tree.positions, _ = simplelru.NewLRU(maxTrackedDirectoryCount, onRemove) // Fails only for a size below 1.
+	tree.positions, _ = simplelru.NewLRU(math.MaxInt, onRemove) // Fails only for a size below 1.
 	return tree
 }
 
-// setNameLocked changes known.name and keeps byName current. The zero name is not listed.
+// setNameLocked changes known.name and keeps byName and childCounts current. The zero name is not listed.
 func (tree *Tree) setNameLocked(directory client.Inode, known *Position, name client.Name) {
 	if known.Name == name {
 		return
 	}
 	if known.Name != (client.Name{}) {
 		known.changeCount++
+		if tree.childCounts[known.Name.Directory]--; tree.childCounts[known.Name.Directory] == 0 {
+			delete(tree.childCounts, known.Name.Directory)
+		}
 	}
 	if others := slices.DeleteFunc(tree.byName[known.Name], func(listed client.Inode) bool { return listed == directory }); len(others) > 0 {
 		tree.byName[known.Name] = others
@@ -96,6 +103,40 @@ func (tree *Tree) setNameLocked(directory client.Inode, known *Position, name cl
 	}
 	if known.Name = name; name != (client.Name{}) {
 		tree.byName[name] = append(tree.byName[name], directory)
+		tree.childCounts[name.Directory]++
+	}
+}
+
+// IsOverLimit reports whether EvictUnused may remove positions.
+func (tree *Tree) IsOverLimit() bool {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
+	return tree.positions.Len() > tree.maxCount
+}
+
+// EvictUnused removes the least recently used positions above the limit, except those of directories that may be in use and of
+// the ancestors of the remaining ones. mayBeInUse gets the time of the last reply that referenced a directory, and must not call the tree.
+func (tree *Tree) EvictUnused(mayBeInUse func(client.Inode, time.Time) bool) {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
+	if tree.positions.Len() <= tree.maxCount {
+		return
+	}
+	isVisited := make(map[client.Inode]bool)
+	for _, directory := range tree.positions.Keys() {
+		// An older parent goes with its last child.
+		for isVisited[directory] = true; isVisited[directory] && tree.positions.Len() > tree.maxCount; {
+			known, isKnown := tree.positions.Peek(directory)
+			if !isKnown || known.isMoving || tree.childCounts[directory] > 0 || mayBeInUse(directory, known.replyTime) {
+				break
+			}
+			parent := known.Name.Directory
+			tree.positions.Remove(directory)
+			directory = parent
+		}
+		if tree.positions.Len() <= tree.maxCount {
+			return
+		}
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestChangeCountShowsMoveThatWasUndone(t *testing.T) {
-	tree := NewTree(newHistoryTable(t), MoveTimeouts{})
+	tree := NewTree(newHistoryTable(t), testMaxCount, MoveTimeouts{})
 	tree.ClaimPosition(testInode, testName)
 	tree.ClaimPosition(testInode, testName)
 	assert.Zero(t, tree.GetChangeCount(testInode))
@@ -22,7 +22,7 @@ func TestChangeCountShowsMoveThatWasUndone(t *testing.T) {
 
 func TestGroupByParentFindsDirectoriesByNameAndByInode(t *testing.T) {
 	const otherInode, unknownInode, otherParent = testInode + 1, testInode + 2, testInode + 3
-	tree, startTime := NewTree(newHistoryTable(t), MoveTimeouts{}), time.Now()
+	tree, startTime := NewTree(newHistoryTable(t), testMaxCount, MoveTimeouts{}), time.Now()
 	tree.ClaimPosition(testInode, testName)
 	tree.ClaimPosition(otherInode, client.Name{Directory: otherParent, Name: "other"})
 	names, inodes := []client.Name{testName}, []client.Inode{otherInode, unknownInode}

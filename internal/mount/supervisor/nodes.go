@@ -53,6 +53,8 @@ type NodeSlot struct {
 	SettledNameHash atomic.Uint64
 	// LookupCount is an upper bound of the kernel's references to the node.
 	LookupCount atomic.Uint64
+	// HasConflictingNames is set in a directory with a name whose node the kernel has also had under another.
+	HasConflictingNames atomic.Bool
 }
 
 // GetNodeSlots returns the node slots that have ever been used.
