@@ -167,6 +167,11 @@ Bugs:
 - [Creates in its new parent gave a moved directory a second node](bug-creates-split-moved-directory.md)
 - [A rename failed with ENOTEMPTY because the kernel had a directory below itself](bug-directory-below-itself.md)
 - [Two mounts claimed one hard-linked job](bug-linked-job-claimants.md)
+- [A rename failed with EINVAL by an outdated ancestry](bug-rename-outdated-ancestry.md)
+- [RENAME_NOREPLACE saw both names of a moved file](bug-no-replace-sees-both-names.md)
+- [A busy mount gave a moved directory a second node](bug-busy-mount-splits-directory.md)
+- [After a scan, renames detached mounts and getcwd stayed wrong](bug-scan-evicts-used-names.md)
+- [A hidden caller detached the mount on a hard link (open for 3 s)](bug-hidden-caller-detaches-link.md)
 - [A listing started its timeouts after their lease](bug-listing-starts-late-timeouts.md)
 - [`mkdir` of a moved directory failed with ESTALE](bug-mkdir-of-moved-directory.md)
 - [A directory that another mount moved had two kernel nodes, or a dead one](bug-moved-directory.md)

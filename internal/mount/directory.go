@@ -72,6 +72,7 @@ func (handler *handler) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse
 		return getStatus(err)
 	}
 	table.addLocked(out.Fh, inode, identity)
+	handler.cache.names.releaseKernelRetry(input.Pid)
 	return fuse.OK
 }
 

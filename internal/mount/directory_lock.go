@@ -5,6 +5,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 // LOOKUP does not say which call it serves, but the lock of its directory tells: a rename holds it
@@ -30,6 +31,13 @@ func (fileSystem *fileSystem) excludesRenames(directory client.Inode) bool {
 // isRevalidation reports whether the lookup of name that is in progress is known to hold no lock.
 func (fileSystem *fileSystem) isRevalidation(name client.Name) bool {
 	return fileSystem.tree.IsMutating(name.Directory) || fileSystem.probeEntry(name) || fileSystem.tree.IsMutating(name.Directory)
+}
+
+// isFirstLookup reports whether the kernel is known to have no entry for the lookup in progress. Only then does an error
+// reach the call: a failed revalidation invalidates the entry, and a first lookup follows. It needs CAP_SYS_ADMIN.
+func (handler *handler) isFirstLookup() bool {
+	// This also waits until the thread sleeps. The stack of a running thread is unreliable.
+	return handler.caller.GetSystemCall().IsKnown && threadinfo.IsFirstLookupStack(handler.caller.ReadStack())
 }
 
 // probeEntry reports whether the kernel has an entry for name, and its directory lock was free during the call.

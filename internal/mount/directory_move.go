@@ -57,6 +57,10 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		handler.confirmMove(directory, name)
 		return directory, nil
 	}
+	if !call.MayBeRename() && tree.IsRenaming() && !isSupervisorThread(threadID) &&
+		handler.directoryWatcher.canMoveByRename(directory) && handler.retryAfterMove(directory, name.Directory, threadID) {
+		return 0, syscall.ESTALE
+	}
 	if mayMove && handler.cache.names.canExpireEntries() && tree.BeginMove(request) {
 		return handler.followMove(request), nil
 	}

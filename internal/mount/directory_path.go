@@ -96,17 +96,30 @@ func (fileSystem *fileSystem) findName(ctx context.Context, parent, directory cl
 	}
 }
 
-// moveEntries has the supervisor look up path, which makes d_splice_alias move each of its directories there.
+// moveEntries brings each directory of path there.
 func (watcher *directoryWatcher) moveEntries(ctx context.Context, path []pathComponent) error {
-	names := make([]string, len(path))
-	for index, component := range path {
-		names[index] = component.name.Name
-	}
 	select {
 	case watcher.walkSlot <- struct{}{}:
 		defer func() { <-watcher.walkSlot }()
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	// A walk would probably fail while this mount is renaming, and leave the position uncertain.
+	if watcher.fileSystem.tree.IsRenaming() {
+		_ = watcher.moveByRename(path) // The walk shows the result.
+	}
+	err := watcher.walkPath(path)
+	if errors.Is(err, syscall.EAGAIN) && ctx.Err() == nil && watcher.moveByRename(path) == nil {
+		err = watcher.walkPath(path)
+	}
+	return err
+}
+
+// walkPath has the supervisor look up path, which makes d_splice_alias move each of its directories there.
+func (watcher *directoryWatcher) walkPath(path []pathComponent) error {
+	names := make([]string, len(path))
+	for index, component := range path {
+		names[index] = component.name.Name
 	}
 	var err error
 	walked := make(chan struct{})

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,6 +35,9 @@ type directoryWatcher struct {
 	link *supervisor.Link
 	// walkSlot is full during a walk. Two moves between parents would fail on each other's rename lock.
 	walkSlot chan struct{}
+	// move is the supervisor's rename in progress. lacksFileHandles is set once it has been denied one.
+	move             atomic.Pointer[entryMove]
+	lacksFileHandles atomic.Bool
 	// scheduleChanged holds at most one value.
 	scheduleChanged chan struct{}
 
@@ -78,7 +82,7 @@ func (watcher *directoryWatcher) handleRecall(invalidation *client.Invalidation)
 			continue
 		}
 		if watcher.barriers[parent] == nil {
-			watcher.barriers[parent] = watcher.fileSystem.cache.attributes.addBarrier(parent)
+			watcher.barriers[parent] = watcher.fileSystem.cache.attributes.addBarrier(parent, 0)
 		}
 		watcher.barriers[parent].subdirectories = append(watcher.barriers[parent].subdirectories, subdirectories...)
 		parents = append(parents, parent)
@@ -94,6 +98,13 @@ func (watcher *directoryWatcher) handleRecall(invalidation *client.Invalidation)
 // mayBeInUseLocked reports false if the last scan did not find directory, and no path walk can have entered it since.
 func (watcher *directoryWatcher) mayBeInUseLocked(directory client.Inode, replyTime time.Time) bool {
 	return watcher.used[directory] || !replyTime.Add(maxKernelTimeout+replyProcessingTimeout+scanDelay).Before(watcher.usedTime)
+}
+
+// canMoveByRename reports whether directory may be in use, and an [entryMove] may work.
+func (watcher *directoryWatcher) canMoveByRename(directory client.Inode) bool {
+	watcher.mu.Lock()
+	defer watcher.mu.Unlock()
+	return !watcher.lacksFileHandles.Load() && len(watcher.fileSystem.tree.GroupByParent(nil, []client.Inode{directory}, watcher.mayBeInUseLocked)) > 0
 }
 
 // handleExpiry is called when no recall will arrive for the directories for which isAffected returns true.

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 	"unsafe"
 
@@ -83,7 +82,7 @@ func isKilled(caller threadinfo.Status) bool {
 func (call *interruptibleCall) getFinalStatus(status fuse.Status) fuse.Status {
 	isLookup, cause := call.opcode == fusedev.OpcodeLookup, context.Cause(call.ctx)
 	switch {
-	case isLookup && status == fuse.EIO && !strings.Contains(threadinfo.ReadStack(call.threadID), " fuse_lookup+"):
+	case isLookup && status == fuse.EIO && !threadinfo.IsFirstLookupStack(threadinfo.ReadStack(call.threadID)):
 		// Unless the kernel is in its first lookup of the name, it has an entry.
 		return fuse.Status(supervisor.ErrRevalidation)
 	case !isLookup && status == fuse.EINTR && (errors.Is(cause, client.ErrAbandoned) || errors.Is(cause, errCallerKilled)):

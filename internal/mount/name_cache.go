@@ -86,6 +86,29 @@ func (cache *nameCache) prepareRename(threadID uint32, names []client.Name) (exp
 	return time.Time{}, true
 }
 
+// refuseRename reports whether a lookup may fail a rename of one of names with ESTALE, which it may unless the call is a retry.
+func (cache *nameCache) refuseRename(threadID uint32, names []client.Name) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return cache.entries.renames.refuse(threadID, names, time.Now())
+}
+
+// claimKernelRetry is recordKernelRetry, but reports false if the thread's call may be a retry already.
+func (cache *nameCache) claimKernelRetry(threadID uint32) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return cache.entries.renames.claimRetry(threadID, time.Now())
+}
+
+// releaseKernelRetry is called by the request that ends a call of threadID.
+func (cache *nameCache) releaseKernelRetry(threadID uint32) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if threadID != 0 {
+		delete(cache.entries.renames.spentThreads, threadID)
+	}
+}
+
 // endRefusal follows a rename that prepareRename has let pass.
 func (cache *nameCache) endRefusal(threadID uint32, names []client.Name) {
 	cache.mu.Lock()

@@ -58,6 +58,14 @@ func (retries *renameRetries) refuse(threadID uint32, names []client.Name, now t
 	return true
 }
 
+func (retries *renameRetries) claimRetry(threadID uint32, now time.Time) bool {
+	if now.Before(retries.spentThreads[threadID]) {
+		return false
+	}
+	retries.spentThreads[threadID] = now.Add(renameRetryTimeout)
+	return true
+}
+
 func (retries *renameRetries) endRefusal(threadID uint32, names []client.Name) {
 	call := renameCall{threadID, names[0].Name}
 	if _, isRetry := retries.calls[call]; !isRetry || threadID == 0 {

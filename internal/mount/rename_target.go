@@ -28,7 +28,8 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	}
 	call := handler.caller.GetSystemCall()
 	sourceName, targetName, isVisible := call.ReadRenameNames(threadID)
-	if !call.MayBeRename() || !call.IsKnown && threadinfo.IsOutsideRename(threadID) || isVisible && name.Name != targetName {
+	// RENAME_NOREPLACE fails for any node; see checkNoReplaceTarget.
+	if !call.MayBeRename() || call.IsNoReplaceRename() || !call.IsKnown && threadinfo.IsOutsideRename(threadID) || isVisible && name.Name != targetName {
 		return inode, nil
 	}
 	if isVisible {

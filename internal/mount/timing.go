@@ -42,6 +42,8 @@ const (
 	maxWatchTime = time.Second
 	// maxWalkBarrierTime bounds the checks of a [walkBarrier], which can wait for a stopped shard, and each wait for them.
 	maxWalkBarrierTime = time.Second
+	// maxEntryMoveTime bounds the wait of a repeated path walk for an [entryMove]. The holder of the rename lock can wait for a stopped shard.
+	maxEntryMoveTime = 10 * time.Second
 	// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during an allocation,
 	// and during a write through the page cache that extends the file. Either can wait for the fill.
 	maxLoweringTime = time.Second

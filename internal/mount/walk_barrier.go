@@ -17,14 +17,16 @@ type walkBarrier struct {
 	parent client.Inode
 	// subdirectories may have been renamed. The watcher's mutex guards them until a scan takes the barrier.
 	subdirectories []client.Inode
-	released       chan struct{}
+	// threadID, if not 0, is the only thread that waits. It is repeating a path walk, and so holds no lock; see retryAfterMove.
+	threadID uint32
+	released chan struct{}
 }
 
 // addBarrier returns a barrier that takes effect once the attributes of parent are revoked.
-func (cache *attributeCache) addBarrier(parent client.Inode) *walkBarrier {
+func (cache *attributeCache) addBarrier(parent client.Inode, threadID uint32) *walkBarrier {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	barrier := &walkBarrier{parent: parent, released: make(chan struct{})}
+	barrier := &walkBarrier{parent: parent, threadID: threadID, released: make(chan struct{})}
 	cache.barriers[parent] = append(cache.barriers[parent], barrier)
 	return barrier
 }
@@ -50,6 +52,18 @@ func (cache *attributeCache) listBarriers(parent client.Inode) []*walkBarrier {
 func (handler *handler) waitForBarriers(identity client.Inode, threadID uint32) {
 	barriers := handler.cache.attributes.listBarriers(identity)
 	if len(barriers) == 0 || isSupervisorThread(threadID) {
+		return
+	}
+	for _, barrier := range barriers {
+		if barrier.threadID == threadID && threadID != 0 {
+			select {
+			case <-barrier.released:
+			case <-handler.ctx.Done():
+			}
+			handler.reply.fetchTime = time.Now()
+		}
+	}
+	if barriers = slices.DeleteFunc(barriers, func(barrier *walkBarrier) bool { return barrier.threadID != 0 }); len(barriers) == 0 {
 		return
 	}
 	handler.directoryWatcher.recordWaiter(identity)

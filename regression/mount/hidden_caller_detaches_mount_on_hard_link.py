@@ -1,8 +1,8 @@
 """After a daemon restart, a failed exclusive create detaches the mount on that name, if /proc hides the caller.
 
 Trigger: a file is bind-mounted on a hard-linked file, and the daemon, which runs in its own PID namespace, is killed.
-A process then opens the name with O_CREAT | O_EXCL, and gets EEXIST. Expected: the nested mount stays. Actual: it is
-detached, and the name shows the file below it. --control does not kill the daemon. --directory uses a directory and mkdir,
+A process then opens the name with O_CREAT | O_EXCL, and gets EEXIST. Expected: the nested mount stays. Actual: it was
+detached, and the name showed the file below it. --control does not kill the daemon. --directory uses a directory and mkdir,
 and --one-name a file without a second link. --many-links looks up 20 links. With --removed-link the daemon lives, and another
 mount removes the second link after its lookup. With --moved, another mount has moved the directory from another parent.
 With --at-once, the create follows the restart without a pause.
@@ -20,7 +20,7 @@ from extra_mount import ExtraMount
 from polling import wait_until
 
 USES_DIRECTORY = "--directory" in sys.argv or "--moved" in sys.argv
-# Twice the time for which docs/reference/kernel-limits.md allows the detachment.
+# Twice the time for which docs/known-issues.md allows the detachment.
 EXPIRY_DELAY = 6
 
 

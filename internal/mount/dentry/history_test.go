@@ -14,7 +14,7 @@ import (
 
 const (
 	testInode    client.Inode = 7
-	testMaxCount              = 4
+	testMaxCount int          = 4
 )
 
 var testOptions = HistoryOptions{MaxNodeCount: testMaxCount, MaxNameCount: 3, MaxTimeout: time.Second, GracePeriod: time.Second}

@@ -276,6 +276,20 @@ func (tree *Tree) GetPath(directory, root client.Inode) string {
 	return strings.Join(components, "/")
 }
 
+// ListPositionsBelow returns the positions of directory and of its ancestors, up to but without the highest one that is called name.
+// It returns none if there is no such ancestor, or the path from root is uncertain.
+func (tree *Tree) ListPositionsBelow(directory, root client.Inode, name string) []client.Name {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
+	ancestry, _ := tree.getAncestryLocked(directory, root)
+	for index, position := range slices.Backward(ancestry) {
+		if position.Name == name {
+			return ancestry[:index]
+		}
+	}
+	return nil
+}
+
 // getAncestryLocked returns the positions of directory and its ancestors below root.
 func (tree *Tree) getAncestryLocked(directory, root client.Inode) (ancestry []client.Name, isKnown bool) {
 	for directory != root {

@@ -73,6 +73,11 @@ func (call SystemCall) MayBeRename() bool {
 	return !call.IsKnown || call.Number == unix.SYS_RENAMEAT || call.Number == unix.SYS_RENAMEAT2 || slices.Contains(renameCalls[runtime.GOARCH], call.Number)
 }
 
+// IsNoReplaceRename reports whether the call is known to be a native renameat2 with RENAME_NOREPLACE.
+func (call SystemCall) IsNoReplaceRename() bool {
+	return call.IsKnown && call.Number == unix.SYS_RENAMEAT2 && call.Arguments[4]&unix.RENAME_NOREPLACE != 0
+}
+
 // ReadRenameNames returns the last components of the paths of a rename. isRead is false for another call or unreadable memory.
 func (call SystemCall) ReadRenameNames(threadID uint32) (source, target string, isRead bool) {
 	if !call.IsKnown || !call.MayBeRename() {

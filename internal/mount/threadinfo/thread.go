@@ -113,3 +113,6 @@ type SignalSet uint64
 
 // ReadStack returns the kernel stack of a thread, or "" without CAP_SYS_ADMIN. That of a running thread is unreliable.
 func ReadStack(threadID uint32) string { return readThreadFile(threadID, "stack") }
+
+// IsFirstLookupStack reports whether a thread with the kernel stack waits for a LOOKUP that revalidates no entry.
+func IsFirstLookupStack(stack string) bool { return strings.Contains(stack, " fuse_lookup+") }
