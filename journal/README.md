@@ -347,6 +347,7 @@ Bugs:
 
 ## Snapshots, backups and tenants
 
+- [A backup misjudged its repository](bug-backup-misjudges-repository.md)
 - [A snapshot, or a file in one, was found by too little](bug-snapshot-found-by-too-little.md)
 - [A revocation missed certificates, sessions and nodes](bug-revocation-misses.md)
 - [Snapshots: the cut and the retention of chunks](snapshots.md)

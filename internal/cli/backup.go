@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -76,6 +78,18 @@ func (options *repositoryOptions) getLocation() string {
 	return cmp.Or(options.location, os.Getenv(repositoryVariable))
 }
 
+func (options *repositoryOptions) getEndpoint() string {
+	return cmp.Or(options.endpoint, os.Getenv("AWS_ENDPOINT_URL"))
+}
+
+// getAbsoluteLocation returns a name of the repository that does not depend on the working directory, or on a mounted file system.
+func (options *repositoryOptions) getAbsoluteLocation() (string, error) {
+	if location := options.getLocation(); strings.Contains(location, "://") {
+		return location + " at " + options.getEndpoint(), nil
+	}
+	return filepath.Abs(options.getLocation())
+}
+
 func (options *repositoryOptions) getKeyPath() string {
 	return cmp.Or(options.keyPath, os.Getenv(keyVariable))
 }
@@ -87,7 +101,7 @@ func (options *repositoryOptions) runAction(action func(*repository.Repository) 
 		return usageError{errors.New("no repository: pass --repository LOCATION or set " + repositoryVariable)}
 	}
 	store, err := objectstore.Open(location, objectstore.S3Options{
-		Endpoint: cmp.Or(options.endpoint, os.Getenv("AWS_ENDPOINT_URL")), Region: os.Getenv("AWS_REGION"),
+		Endpoint: options.getEndpoint(), Region: os.Getenv("AWS_REGION"),
 		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
 	})
 	var key *repository.Key
@@ -230,6 +244,9 @@ that no remaining backup needs. A backup that is being restored or verified stay
 			})
 			if err != nil && len(result.Deleted) == 0 {
 				return err
+			}
+			if result.IsVersioned {
+				fmt.Fprintln(command.ErrOrStderr(), "the bucket keeps versions, so the space is free only once a rule has expired the noncurrent ones")
 			}
 			summary := map[string]any{
 				"deleted": append([]string{}, result.Deleted...), "held": append([]string{}, result.Held...), "freed_bytes": output.progress.StoredBytes.Load(),

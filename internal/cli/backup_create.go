@@ -96,6 +96,9 @@ func (create *backupCreateCommand) createBackup(ctx context.Context, target *rep
 	if isInCluster(create.options.getLocation(), connection.Inodes().ClusterID()) {
 		return errors.New("the repository is inside the volume, and would be lost with it")
 	}
+	if create.Location, err = create.options.getAbsoluteLocation(); err != nil {
+		return err
+	}
 	output := create.output
 	if !output.isQuiet {
 		create.OnNotice = func(message string) { output.command.PrintErrln(message) }

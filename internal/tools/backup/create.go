@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kivane/kivo/client"
@@ -43,6 +44,8 @@ type Progress struct {
 type CreateOptions struct {
 	// IsFull makes the run send everything again.
 	IsFull bool
+	// Location identifies the store. If it is set, Create refuses to start a repository where the cluster has backed up before.
+	Location string
 	// CheckpointInterval overrides the default, unless it is 0.
 	CheckpointInterval time.Duration
 	// OnNotice, if not nil, is told how the run proceeds.
@@ -58,6 +61,8 @@ type creation struct {
 	connection *client.Client
 	progress   *Progress
 	nonce      uint64
+	// earlierSnapshotName is that of a backup to the same location, if there is one.
+	earlierSnapshotName string
 
 	// The remaining fields are set by startRun.
 	run            *backuppb.Run
@@ -76,13 +81,23 @@ func Create(
 ) (*backuppb.Backup, error) {
 	c := &creation{CreateOptions: options, repository: target, connection: connection, progress: progress, nonce: rand.Uint64()}
 	// This fails on a cluster without snapshots, before anything has changed.
-	if _, err := connection.ListSnapshots(ctx); err != nil {
+	snapshots, err := connection.ListSnapshots(ctx)
+	if err != nil {
 		return nil, err
+	}
+	var locationSuffix string
+	if options.Location != "" {
+		locationSuffix = fmt.Sprintf("-at-%016x", xxh3.HashString(options.Location))
+		for _, snapshot := range snapshots {
+			if strings.HasSuffix(snapshot.Name, locationSuffix) {
+				c.earlierSnapshotName = snapshot.Name
+			}
+		}
 	}
 	if _, err := target.UpdateCatalog(ctx, c.startRun); err != nil {
 		return nil, err
 	}
-	snapshotName := fmt.Sprintf("%s%d-%08x", c.snapshotPrefix, c.run.Number, uint32(c.nonce))
+	snapshotName := fmt.Sprintf("%s%d-%08x%s", c.snapshotPrefix, c.run.Number, uint32(c.nonce), locationSuffix)
 	created, err := c.writeBackup(ctx, snapshotName)
 
 	cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
@@ -110,7 +125,10 @@ func (c *creation) sendNotice(format string, arguments ...any) {
 // startRun replaces the catalog's run, which keeps any earlier one from adding a root.
 func (c *creation) startRun(catalog *backuppb.Catalog) error {
 	clusterID, previous := c.connection.Inodes().ClusterID(), catalog.Run
-	if catalog.Generation == 0 {
+	if catalog.Generation == 0 && c.earlierSnapshotName != "" {
+		return fmt.Errorf("%s is empty, but has had a repository: mount its file system, or to start a new one there, run 'kivo snapshot delete %s'",
+			c.Location, c.earlierSnapshotName)
+	} else if catalog.Generation == 0 {
 		catalog.ClusterId = clusterID
 	}
 	if catalog.ClusterId != clusterID {

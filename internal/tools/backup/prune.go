@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kivane/kivo/internal/pb/backuppb"
 	"github.com/kivane/kivo/internal/tools/backup/repository"
@@ -27,6 +28,8 @@ type PruneResult struct {
 	Deleted []string
 	// Held backups were selected, and stay because a restore or a verification is reading them.
 	Held []string
+	// IsVersioned is set if the store keeps what the prune has deleted, so that no space is free yet.
+	IsVersioned bool
 }
 
 // Prune deletes backups, and then frees what no remaining one needs. The result is valid with an error too.
@@ -62,14 +65,23 @@ func Prune(ctx context.Context, target *repository.Repository, options PruneOpti
 	if options.IsDryRun {
 		return deleteUnheldBackups(catalog, selected), nil
 	}
-	if catalog, err = target.UpdateCatalog(ctx, deleteBackups); err != nil {
+	if catalog, err = target.UpdateCatalog(ctx, deleteBackups); repository.IsFull(err) && target.DeleteCatalogCopy(ctx) == nil {
+		catalog, err = target.UpdateCatalog(ctx, deleteBackups)
+	}
+	if err != nil {
 		return PruneResult{}, err
+	}
+	freedSize := &progress.StoredBytes
+	if result.IsVersioned, err = target.IsVersioned(ctx); err != nil {
+		return result, err
+	} else if result.IsVersioned {
+		freedSize = new(atomic.Uint64)
 	}
 	m := &marker{rows: rowtree.NewReader(target), workers: workers.NewPool(workerCount), visited: map[repository.BlobID]bool{}}
 	if err := m.markCatalog(ctx, catalog); err != nil {
 		return result, err
 	}
-	return result, target.Sweep(ctx, catalog, &m.live, &progress.StoredBytes)
+	return result, target.Sweep(ctx, catalog, &m.live, freedSize)
 }
 
 func deleteUnheldBackups(catalog *backuppb.Catalog, names []string) (result PruneResult) {

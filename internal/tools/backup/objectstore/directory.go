@@ -12,6 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 const (
@@ -19,6 +24,8 @@ const (
 	PartialInfix = ".partial-"
 	// lockName is the file whose lock serializes calls of Replace.
 	lockName = "lock"
+	// lockTimeout bounds the wait for a holder of that lock that has been paused.
+	lockTimeout, lockPollInterval = time.Minute, 10 * time.Millisecond
 )
 
 // directoryStore keeps each object in a file below this path. The first write creates the directory, but not its parent.
@@ -62,6 +69,19 @@ func syncDirectory(path string) error {
 	return cmp.Or(directory.Sync(), directory.Close())
 }
 
+// inheritOwner gives what root has created at path to the owner of the store, whose later commands could not access it otherwise.
+func (store directoryStore) inheritOwner(path string) error {
+	var status syscall.Stat_t
+	if err := syscall.Stat(string(store), &status); err != nil || os.Geteuid() != 0 || status.Uid == 0 {
+		return err
+	}
+	// A server that maps root to another user refuses this, and has chosen the owner itself.
+	if err := os.Lchown(path, int(status.Uid), int(status.Gid)); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
 // makeDirectory makes the directory name exist durably, even if a concurrent or a killed call has created it.
 func (store directoryStore) makeDirectory(name string) error {
 	if name != "." {
@@ -74,7 +94,7 @@ func (store directoryStore) makeDirectory(name string) error {
 	} else if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDirectory(filepath.Dir(store.getPath(name)))
+	return cmp.Or(store.inheritOwner(store.getPath(name)), syncDirectory(filepath.Dir(store.getPath(name))))
 }
 
 func (store directoryStore) Write(ctx context.Context, name string, data []byte) error {
@@ -90,7 +110,7 @@ func (store directoryStore) Write(ctx context.Context, name string, data []byte)
 		return err
 	}
 	_, err = file.Write(data)
-	if err = cmp.Or(err, file.Sync(), file.Close()); err == nil {
+	if err = cmp.Or(err, store.inheritOwner(file.Name()), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
@@ -98,6 +118,33 @@ func (store directoryStore) Write(ctx context.Context, name string, data []byte)
 		return err
 	}
 	return syncDirectory(filepath.Dir(path))
+}
+
+func acquireLock(ctx context.Context, file *os.File) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, lockTimeout, fmt.Errorf("another command has held it for %v: resume or end that one", lockTimeout))
+	defer cancel()
+	for {
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		}
+		if wait.Sleep(ctx, lockPollInterval) != nil {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// DiscardRange leaves a file with further links as it is, since those may belong to a copy of the store.
+func (store directoryStore) DiscardRange(name string, offset, size int64) error {
+	file, err := os.OpenFile(store.getPath(name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var status syscall.Stat_t
+	if err := syscall.Fstat(int(file.Fd()), &status); err != nil || status.Nlink > 1 {
+		return err
+	}
+	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size))
 }
 
 func (store directoryStore) Replace(ctx context.Context, name string, data []byte, version string) error {
@@ -109,7 +156,7 @@ func (store directoryStore) Replace(ctx context.Context, name string, data []byt
 		return err
 	}
 	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+	if err := cmp.Or(store.inheritOwner(lock.Name()), acquireLock(ctx, lock)); err != nil {
 		return fmt.Errorf("lock %s: %w", lock.Name(), err)
 	}
 	_, currentVersion, err := store.Read(ctx, name)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"net/http"
 	"net/url"
@@ -17,6 +18,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 const (
@@ -25,6 +28,8 @@ const (
 	// maxBodyAttemptCount bounds the reads of an object whose response breaks off. minio-go retries only until the headers arrive.
 	maxBodyAttemptCount    = 3
 	maxIdleConnectionCount = 128
+	// throttlingDelay follows the attempts of minio-go, which end within seconds.
+	throttlingDelay = 2 * time.Second
 )
 
 // S3Options are all that an S3 store uses. It has no default endpoint, and asks no service for credentials.
@@ -72,22 +77,45 @@ func openS3(location string, options S3Options) (Store, error) {
 }
 
 func (store *s3Store) convertError(operation, name string, err error) error {
-	switch code := minio.ToErrorResponse(err).Code; {
+	response := minio.ToErrorResponse(err)
+	switch code := response.Code; {
 	case err == nil:
 		return nil
+	// minio-go gives this code to any 404, such as that of a proxy without a route. Only a decoded body has a name.
+	case code == minio.NoSuchKey && response.XMLName.Local == "":
+		err = errors.New("the endpoint answered 404 without an S3 error")
 	case code == minio.NoSuchKey:
 		return ErrNotFound
 	case code == minio.PreconditionFailed || code == "ConditionalRequestConflict":
 		return ErrConflict
+	case code == minio.AccessDenied:
+		err = fmt.Errorf("%w: %w", fs.ErrPermission, err)
 	}
 	return fmt.Errorf("%s s3://%s/%s%s: %w", operation, store.bucket, store.prefix, name, err)
+}
+
+// retryWhileThrottled repeats request, for up to requestTimeout, while the service asks for fewer requests.
+func retryWhileThrottled(ctx context.Context, request func() error) error {
+	for startTime := time.Now(); ; {
+		err := request()
+		status := minio.ToErrorResponse(err).StatusCode
+		if status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests ||
+			time.Since(startTime) > requestTimeout || wait.Sleep(ctx, throttlingDelay) != nil {
+			return err
+		}
+	}
 }
 
 func (store *s3Store) readObject(ctx context.Context, name string, options minio.GetObjectOptions) (data []byte, version string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for range maxBodyAttemptCount {
-		body, info, _, requestErr := store.client.GetObject(ctx, store.bucket, store.prefix+name, options)
+		var body io.ReadCloser
+		var info minio.ObjectInfo
+		requestErr := retryWhileThrottled(ctx, func() (err error) {
+			body, info, _, err = store.client.GetObject(ctx, store.bucket, store.prefix+name, options)
+			return err
+		})
 		if minio.ToErrorResponse(requestErr).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 			return nil, "", nil
 		} else if requestErr != nil {
@@ -119,8 +147,10 @@ func (store *s3Store) writeObject(ctx context.Context, name string, data []byte,
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	options.DisableMultipart, options.SendContentMd5, options.DisableContentSha256 = true, true, true
-	_, err := store.client.Client.PutObject(ctx, store.bucket, store.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return store.convertError("write", name, err)
+	return store.convertError("write", name, retryWhileThrottled(ctx, func() error {
+		_, err := store.client.Client.PutObject(ctx, store.bucket, store.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+		return err
+	}))
 }
 
 func (store *s3Store) Write(ctx context.Context, name string, data []byte) error {
@@ -147,26 +177,45 @@ func (store *s3Store) List(ctx context.Context, directory string) iter.Seq2[Obje
 		options.Prefix += directory + "/"
 	}
 	return func(yield func(Object, error) bool) {
-		for info := range store.client.ListObjectsIter(ctx, store.bucket, options) {
-			if info.Err != nil {
-				yield(Object{}, store.convertError("list", directory, info.Err))
-				return
+		options, isStopped := options, false
+		err := retryWhileThrottled(ctx, func() error {
+			for info := range store.client.ListObjectsIter(ctx, store.bucket, options) {
+				if info.Err != nil {
+					return info.Err
+				}
+				options.StartAfter = info.Key
+				// A name that ends in a slash is a console's marker of a directory.
+				if isStopped = !strings.HasSuffix(info.Key, "/") && !yield(Object{strings.TrimPrefix(info.Key, store.prefix), info.Size}, nil); isStopped {
+					break
+				}
 			}
-			// A name that ends in a slash is a console's marker of a directory.
-			if !strings.HasSuffix(info.Key, "/") && !yield(Object{strings.TrimPrefix(info.Key, store.prefix), info.Size}, nil) {
-				return
-			}
-		}
-		if err := ctx.Err(); err != nil {
+			return nil
+		})
+		if err = cmp.Or(store.convertError("list", directory, err), ctx.Err()); err != nil && !isStopped {
 			yield(Object{}, err)
 		}
 	}
 }
 
 func (store *s3Store) Delete(ctx context.Context, name string) error {
-	err := store.convertError("delete", name, store.client.RemoveObject(ctx, store.bucket, store.prefix+name, minio.RemoveObjectOptions{}))
+	err := store.convertError("delete", name, retryWhileThrottled(ctx, func() error {
+		return store.client.RemoveObject(ctx, store.bucket, store.prefix+name, minio.RemoveObjectOptions{})
+	}))
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	}
 	return cmp.Or(err, ctx.Err())
+}
+
+// IsVersioned asks for the object and not for the bucket's setting, which needs a further permission.
+func (store *s3Store) IsVersioned(ctx context.Context, name string) (isVersioned bool, _ error) {
+	err := retryWhileThrottled(ctx, func() error {
+		body, info, _, err := store.client.GetObject(ctx, store.bucket, store.prefix+name, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		isVersioned = info.VersionID != "" && info.VersionID != "null"
+		return body.Close()
+	})
+	return isVersioned, store.convertError("read", name, err)
 }

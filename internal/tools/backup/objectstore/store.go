@@ -26,6 +26,7 @@ type Object struct {
 }
 
 // Store is safe for concurrent use. Names are relative paths. Each write is atomic, and durable when it returns.
+// A refused access matches [fs.ErrPermission].
 type Store interface {
 	// Read returns an object and its version.
 	Read(ctx context.Context, name string) (data []byte, version string, err error)
@@ -39,6 +40,18 @@ type Store interface {
 	List(ctx context.Context, directory string) iter.Seq2[Object, error]
 	// Delete accepts an absent object.
 	Delete(ctx context.Context, name string) error
+}
+
+// VersionedStore is a Store whose deletions may free nothing.
+type VersionedStore interface {
+	// IsVersioned reports whether the store keeps the versions of name, an object that was just written.
+	IsVersioned(ctx context.Context, name string) (bool, error)
+}
+
+// SparseStore is a Store that can free a part of an object without taking space.
+type SparseStore interface {
+	// DiscardRange may replace the bytes of a range by zeros.
+	DiscardRange(name string, offset, size int64) error
 }
 
 // Open returns the store at location, which is a directory or s3://BUCKET[/PREFIX]. It accesses nothing.

@@ -1,7 +1,7 @@
 // Package repository stores the catalog and the blobs of backups in an object store. docs/formats.md has the format.
 //
-// Packs are written once, and the catalog changes by compare-and-swap. No process holds a lock, so a kill or a pause blocks
-// no other. The invariant is that a root which enters the catalog refers only to blobs that its run has written, or that the
+// Packs are written once, and the catalog changes by compare-and-swap. A process holds a lock only for that step, and only
+// in a directory. The invariant is that a root which enters the catalog refers only to blobs that its run has written, or that the
 // run's base reaches. So any version of the catalog names all blobs of finished runs that can ever be needed again.
 package repository
 
@@ -164,6 +164,19 @@ func (repository *Repository) UpdateCatalog(ctx context.Context, change func(*ba
 		}
 	}
 	return nil, fmt.Errorf("the catalog changed during each of %d attempts to update it", maxUpdateAttemptCount)
+}
+
+// DeleteCatalogCopy makes room for one update that does not enlarge the catalog. That update writes the copy again.
+func (repository *Repository) DeleteCatalogCopy(ctx context.Context) error {
+	return repository.store.Delete(ctx, catalogCopyName)
+}
+
+// IsVersioned reports whether the store keeps what is deleted. It follows an update of the catalog.
+func (repository *Repository) IsVersioned(ctx context.Context) (bool, error) {
+	if store, mayBeVersioned := repository.store.(objectstore.VersionedStore); mayBeVersioned {
+		return store.IsVersioned(ctx, catalogName)
+	}
+	return false, nil
 }
 
 // writeCatalogCopy also checks that the store enforces the condition of a write, on which every update relies.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 
 	"filippo.io/age"
 )
@@ -35,6 +36,9 @@ func WriteNewKey(path string) error {
 	return err
 }
 
+// linePadding matches what an editor or a paste can leave around a line, and age refuses.
+var linePadding = regexp.MustCompile(`(?m)^[ \t]+|[ \t\r]+$`)
+
 // LoadKey reads a file that holds one age identity.
 func LoadKey(path string) (*Key, error) {
 	file, err := os.Open(path)
@@ -47,7 +51,7 @@ func LoadKey(path string) (*Key, error) {
 		return nil, fmt.Errorf("key: %w", err)
 	}
 	// The error of ParseIdentities is omitted, because it can quote a secret.
-	identities, _ := age.ParseIdentities(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff"))))
+	identities, _ := age.ParseIdentities(bytes.NewReader(linePadding.ReplaceAll(bytes.TrimPrefix(content, []byte("\ufeff")), nil)))
 	if len(identities) == 1 {
 		switch identity := identities[0].(type) {
 		case *age.X25519Identity:

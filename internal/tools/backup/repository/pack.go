@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/bits"
 	"strings"
 
@@ -67,12 +68,16 @@ func (repository *Repository) readStoredBytes(ctx context.Context, reference *ba
 	if !isSparse {
 		// A compaction writes the sparse pack before it deletes the original.
 		data, err := repository.store.ReadRange(ctx, id.getName(), int64(reference.Offset), size)
-		if !errors.Is(err, objectstore.ErrNotFound) {
+		// S3 refuses the read of an absent object to a caller that may not list the bucket.
+		isRefused := errors.Is(err, fs.ErrPermission)
+		if !errors.Is(err, objectstore.ErrNotFound) && !isRefused {
 			return data, err
 		}
-		header, err := repository.store.ReadRange(ctx, id.getName()+sparseSuffix, 0, int64(len(blocks)))
-		if err != nil {
+		header, sparseErr := repository.store.ReadRange(ctx, id.getName()+sparseSuffix, 0, int64(len(blocks)))
+		if sparseErr != nil && isRefused {
 			return nil, err
+		} else if sparseErr != nil {
+			return nil, sparseErr
 		}
 		copy(blocks[:], header)
 		repository.sparseBlocks.Add(id, blocks)

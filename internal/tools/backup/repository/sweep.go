@@ -3,9 +3,11 @@ package repository
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +49,9 @@ func (live *LiveSet) AddBlob(reference *backuppb.BlobReference) error {
 func (repository *Repository) Sweep(ctx context.Context, catalog *backuppb.Catalog, live *LiveSet, freedSize *atomic.Uint64) error {
 	tasks, taskCtx := errgroup.WithContext(ctx)
 	tasks.SetLimit(maxConcurrentSweepCount)
+	var mu sync.Mutex
+	// deferredNames are the packs whose compaction has found no space.
+	var deferredNames []string
 	for object, err := range repository.store.List(taskCtx, packDirectory) {
 		if err != nil {
 			tasks.Go(func() error { return err })
@@ -66,10 +71,51 @@ func (repository *Repository) Sweep(ctx context.Context, catalog *backuppb.Catal
 				return err
 			})
 		case 2*int64(blocks.locateByte(maxPackSize)) < object.Size:
-			tasks.Go(func() error { return repository.compactPack(taskCtx, id, object.Name, blocks, freedSize) })
+			tasks.Go(func() error {
+				err := repository.compactPack(taskCtx, id, object.Name, blocks, freedSize)
+				if !IsFull(err) {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				deferredNames = append(deferredNames, object.Name)
+				return nil
+			})
 		}
 	}
-	return tasks.Wait()
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	for _, name := range deferredNames {
+		id, _, _ := parsePackName(name)
+		err := repository.compactPack(ctx, id, name, live.packs[id], freedSize)
+		if IsFull(err) && name == id.getName() && repository.discardDeadBlocks(name, live.packs[id]) == nil {
+			err = repository.compactPack(ctx, id, name, live.packs[id], freedSize)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsFull reports whether err means that the file system of a repository has no space.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// discardDeadBlocks frees the blocks of a pack that are not live, which is more than its sparse form needs.
+func (repository *Repository) discardDeadBlocks(name string, live *blockSet) error {
+	store, isSparse := repository.store.(objectstore.SparseStore)
+	if !isSparse {
+		return errors.ErrUnsupported
+	}
+	for index := range maxPackSize / blockSize {
+		if !live.hasBlock(index) {
+			if err := store.DiscardRange(name, int64(index)*blockSize, blockSize); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // compactPack writes the sparse form of the pack that the object name holds, with the live blocks.
@@ -97,7 +143,9 @@ func (repository *Repository) compactPack(ctx context.Context, id packID, name s
 		compacted = append(compacted, data[min(start, len(data)):min(start+blockSize, len(data))]...)
 	}
 	copy(compacted, kept[:])
-	if err = repository.store.Write(ctx, id.getName()+sparseSuffix, compacted); err == nil && !isSparse {
+	if err = repository.store.Write(ctx, id.getName()+sparseSuffix, compacted); errors.Is(err, fs.ErrNotExist) {
+		return nil // A concurrent sweep has deleted the temporary file, and compacts the pack itself.
+	} else if err == nil && !isSparse {
 		err = repository.store.Delete(ctx, name)
 	}
 	if err == nil {
