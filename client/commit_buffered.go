@@ -23,9 +23,9 @@ func (inodes *InodeClient) CheckFirstSaves(ctx context.Context) error {
 	return convertError(inodes.writes.CheckFirstSaves(ctx))
 }
 
-// HasBufferedData reports whether inode has written bytes that are not committed. It does not block.
+// HasBufferedData reports whether inode has uncommitted changes other than those of an open. It does not block.
 func (inodes *InodeClient) HasBufferedData(inode Inode) bool {
-	return inodes.writes.HasData(volume.InodeID(inode))
+	return inodes.writes.HasExplicitChange(volume.InodeID(inode))
 }
 
 // CommitFile is CommitBuffered for one file. A loss is left for its handles to report.

@@ -254,7 +254,8 @@ func TestAttributesSetWhileWritingSurviveClose(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.NoError(t, file.Close())
-		require.EqualValues(t, 2, west.getMetric("kivo_client_commits_total"))
+		// The change of the owner removes access, so it follows the data in a commit of its own, and the mode follows that.
+		require.EqualValues(t, 4, west.getMetric("kivo_client_commits_total"))
 		attributes := europe.stat("file")
 		require.Equal(t, modifyTime, attributes.ModifyTime)
 		require.Equal(t, []uint32{syscall.S_IFREG | 0o4750, 7, 8}, []uint32{attributes.Mode, attributes.UID, attributes.GID})

@@ -34,7 +34,7 @@ type Attributes struct {
 	// IsResized is set for good once a file has been appended to, shortened, or extended by a later writer than its first.
 	// A cache should expect its size to change again. It is never set before cluster version 4.
 	IsResized bool
-	// HasBufferedData is set if the attributes include writes that are not committed. Their commit raises ChangeTime.
+	// HasBufferedData is set if the attributes include uncommitted changes other than those of an open. Their commit raises ChangeTime.
 	HasBufferedData bool
 	// ValidUntil is the end of the lease. Until then the attributes may be
 	// cached, unless [CacheObserver] cancels them. It is zero without a lease.
@@ -90,6 +90,7 @@ type AttributeChange struct {
 	IsTouch bool
 	// IsBufferable is set for a change through a descriptor, as by fchmod. If the file
 	// has buffered writes, the change then commits with them instead of before the call returns.
+	// It has no effect on a change that removes a bit of the mode, or replaces the owner or the group.
 	IsBufferable bool
 	// ClearsPrivileges clears the set-ID bits as a write does, in the mode that the inode has at the commit. Mode overrides it.
 	ClearsPrivileges bool

@@ -65,6 +65,9 @@ Bugs:
 - [Removals in other directories failed a create](bug-removals-refuse-create.md)
 - [A lost create was restored under another mount's lock, or past a `chmod`](bug-restored-create.md)
 - [Change times](bug-change-times.md)
+- [A delayed change kept its old time](bug-delayed-change-keeps-old-time.md)
+- [`close` changed the ctime of a truncation](bug-close-changes-time-of-truncation.md)
+- [A buffered `fchmod` admitted other mounts](bug-buffered-fchmod.md)
 - [The return of a lease waited for a right or a grant](bug-lease-return-waits-for-grant.md)
 - [A copy published an incomplete file after a rename that left no record](bug-copy-after-unrecorded-rename.md)
 - [PHP copied an incomplete `tempnam` file between bind mounts](bug-copy-of-reopened-temporary-file.md)

@@ -1,7 +1,6 @@
 # Change times
 
-**Since.** `backup_during_commit_skips_saved_write` demanded more than any promise, and was deleted. The behavior is a
-[limit](../docs/semantics.md#where-the-promises-stop).
+**Since.** Changes take their times from [a clock of the shard](bug-delayed-change-keeps-old-time.md). That entry has a second attempt at the open case.
 
 Independent tests of programs, leases and the mount found four ways in which ctime or a mode lagged.
 

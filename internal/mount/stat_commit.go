@@ -6,9 +6,9 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
-// commitForStat commits the buffered data of a file before a program sees its attributes, because that commit sets ctime.
-// A GETATTR for a read, a permission check or the supervisor shows no time to a program. A truncation
-// without data stays buffered, so that the fstat that follows most opens with O_TRUNC does not publish an empty file.
+// commitForStat commits the buffered changes of a file before a program sees its attributes, because that commit sets ctime.
+// A GETATTR for a read, a permission check or the supervisor shows no time to a program. The truncation of an open
+// stays buffered while it is alone, so that the fstat that follows most opens with O_TRUNC does not publish an empty file.
 func (handler *handler) commitForStat(identity client.Inode, input *fuse.GetAttrIn) error {
 	inode := handler.aliases.GetInode(identity)
 	if isForRead(input) || !handler.inodes.HasBufferedData(inode) {

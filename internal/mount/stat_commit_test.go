@@ -58,7 +58,7 @@ func TestOnlyAStatAfterAWriteAddsACommit(t *testing.T) {
 		require.Equal(t, 2, countCommits(doNothing, callFstat))
 		for name, step := range map[string]func(*os.File) error{
 			"access": func(*os.File) error { return unix.Access(path, unix.R_OK) },
-			"fchmod": func(file *os.File) error { return file.Chmod(0o640) },
+			"fchmod": func(file *os.File) error { return file.Chmod(0o664) },
 			"seek": func(file *os.File) error {
 				_, err := file.Seek(0, unix.SEEK_END)
 				return err

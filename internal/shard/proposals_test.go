@@ -78,3 +78,11 @@ func TestProposalCompletesOnce(t *testing.T) {
 	require.Zero(t, fixture.load)
 	require.Empty(t, fixture.resendAll(testStartTime))
 }
+
+func TestResentProposalHasTheTimeOfItsResend(t *testing.T) {
+	fixture, resendTime := newProposalFixture(), testStartTime.Add(time.Hour)
+	resent := &metapb.LogEntry{}
+	require.NoError(t, resent.UnmarshalVT(fixture.resendAll(resendTime)[0].data))
+	require.Equal(t, resendTime.UnixNano(), resent.UnixNanoseconds)
+	require.Equal(t, fixture.entries[0].Proposal, resent.Proposal)
+}

@@ -51,9 +51,9 @@ func (table *Table) HasChanges(inode volume.InodeID) bool {
 	return table.hasCommit(inode, func(*commit) bool { return true })
 }
 
-// HasData reports whether inode has written bytes that are not committed. It never waits.
-func (table *Table) HasData(inode volume.InodeID) bool {
-	return table.hasCommit(inode, func(unfinished *commit) bool { return unfinished.batch.HasData() })
+// HasExplicitChange reports whether inode has an uncommitted change that is not part of an open. It never waits.
+func (table *Table) HasExplicitChange(inode volume.InodeID) bool {
+	return table.hasCommit(inode, func(unfinished *commit) bool { return unfinished.batch.HasExplicitChange() })
 }
 
 func (table *Table) hasCommit(inode volume.InodeID, isMatch func(*commit) bool) bool {

@@ -69,6 +69,8 @@ type Batch struct {
 	// openPack receives new data. It is nil or has space.
 	openPack      *Pack
 	hasFilledPack bool
+	// hasExplicitChange is set by MarkExplicitChange.
+	hasExplicitChange bool
 }
 
 // HasTruncation reports whether the batch sets the size.
@@ -79,6 +81,12 @@ func (batch *Batch) HasAppends() bool { return len(batch.appends) > 0 }
 
 // HasData reports whether the batch has a write or an append.
 func (batch *Batch) HasData() bool { return len(batch.writes) > 0 || batch.HasAppends() }
+
+// MarkExplicitChange records that a call other than an open has changed the size or the attributes.
+func (batch *Batch) MarkExplicitChange() { batch.hasExplicitChange = true }
+
+// HasExplicitChange reports whether the batch has data, or any other change that is not part of an open.
+func (batch *Batch) HasExplicitChange() bool { return batch.hasExplicitChange || batch.HasData() }
 
 // HasPositionalChanges reports whether the batch changes the content other than by appends.
 func (batch *Batch) HasPositionalChanges() bool {

@@ -17,6 +17,8 @@ type Summary struct {
 	isTruncated bool
 	writtenSize uint64
 	change      *metapb.AttributeChange
+
+	hasExplicitChange bool
 }
 
 // Add extends the sequence by batch, without its appends.
@@ -32,13 +34,14 @@ func (summary *Summary) Add(batch *Batch) {
 		summary.change = &metapb.AttributeChange{}
 	}
 	mergeChange(summary.change, &batch.attributes)
+	summary.hasExplicitChange = summary.hasExplicitChange || batch.HasExplicitChange()
 }
 
 // IsEmpty reports whether no batch has been added.
 func (summary *Summary) IsEmpty() bool { return summary.change == nil }
 
-// HasData reports whether a batch has written bytes.
-func (summary *Summary) HasData() bool { return summary.writtenSize > 0 }
+// HasExplicitChange reports whether Batch.HasExplicitChange holds for a batch.
+func (summary *Summary) HasExplicitChange() bool { return summary.hasExplicitChange }
 
 // GetSize returns the size of a file whose committed size is baseSize.
 func (summary *Summary) GetSize(baseSize uint64) uint64 {

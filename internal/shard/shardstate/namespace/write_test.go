@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -234,9 +235,10 @@ func TestMergeOfChangedBytesIsIgnored(t *testing.T) {
 func TestBackgroundChangeTimeNeverGoesBack(t *testing.T) {
 	f := newFixture(t)
 	f.requireErrno(0, f.write(writer, newCreate(10, "name", "x")))
-	for _, seconds := range []int64{1 << 40, 1 << 39} {
+	laterSeconds := time.Now().Add(namespace.MaxClockOffset - time.Second).Unix()
+	for _, seconds := range []int64{laterSeconds, laterSeconds - 1} {
 		f.requireErrno(0, f.write(writer, &metapb.Write{Inode: 10, Attributes: &metapb.AttributeChange{ChangeTime: &metapb.Timestamp{Seconds: seconds}}}))
 		attributes, _ := namespace.GetAttributes(f.GetStore(0), 10)
-		require.EqualValues(t, 1<<40, attributes.ChangeTime.Seconds)
+		require.Equal(t, laterSeconds, attributes.ChangeTime.Seconds)
 	}
 }
