@@ -17,3 +17,9 @@
   Measured on the prototype, with few samples on a loaded host: a cut-off change fails after 11.4 to 12.8 s instead of 8.4 to 10 s, and a cut-off `Client.Close`
   with a change in flight takes 11.6 s instead of 1 s.
 - Limits: a client, node or leader of version 4 enforces no deadline. A leader's clock must not pause unnoticed.
+
+## The first fix hung changes behind a slow link
+
+An independent test found that at a round trip of 4.8 s a session lived, but no change returned. The append deadline was the session's, which counts from the sending of a renewal,
+so each copy had expired when it arrived. It now counts from the renewal's answer. A cut-off change fails one round trip later than before, and still within 13.15 s of the cut.
+`regression/late/slow_link_never_commits_in_live_session.py` shows it.

@@ -9,3 +9,10 @@
 - Limit: a listing supersedes nothing either, since a monitor would starve all changes. So a failed command can take effect after a later listing, but not after a later change.
 - Tests: `late/late_request_revives_deleted_schedule`, `late/late_request_revives_deleted_tenant`, `late/late_request_restores_old_quota`, and `TestSupersededCommandIsRefused`.
 - Cost: one more commit for each change, and two for an owner. Measured on the prototype: 0.15 to 0.54 s instead of 0.11 to 0.38 s.
+
+## The first fix starved distant administrators
+
+Two independent tests found that all changes but those of snapshots shared one order, so any change at the hub superseded an attempt from europe. A revocation failed after 30 s
+beside six quota changes per second. Changes of tenants and schedules are now ordered by a hash of their name, like snapshots, and revocations not at all.
+A steady stream of changes of the same object, or of one of the same hash among 61, can still fail a distant one.
+`regression/late/quota_changes_starve_distant_revocation.py` and `hub_changes_starve_remote_administrator.py` show it.

@@ -1061,7 +1061,7 @@ type ControlState struct {
 	Epoch *Epoch `protobuf:"bytes,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The cluster version that every shard has too, or 0 below version 4.
 	ActiveVersion uint32 `protobuf:"varint,10,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
-	// Empty, or the highest Command.start_index that has applied. The changes of a snapshot use element 1 + CRC-32(name) % 31, and all others element 0.
+	// Empty, or the highest Command.start_index that has applied. The changes of a tenant, a snapshot or a schedule use element 1 + CRC-32(name) % 61, and all others element 0.
 	LastStartIndexes []uint64 `protobuf:"varint,11,rep,packed,name=last_start_indexes,json=lastStartIndexes,proto3" json:"last_start_indexes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
