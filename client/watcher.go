@@ -80,6 +80,17 @@ type Watcher struct {
 	// unsent holds the polls for which replies has no room yet.
 	unsent []*metapb.Request
 	cursor string
+	// listing is set while the feed waits for it.
+	listing *fileListing
+}
+
+// fileListing outlives the call that starts it, so that an interrupted Next keeps its progress.
+type fileListing struct {
+	cancel context.CancelFunc
+	// files and err are set before done is closed.
+	done  chan struct{}
+	files []DirectoryEntry
+	err   error
 }
 
 type pollReply struct {
@@ -99,7 +110,7 @@ func (client *Client) Watch(ctx context.Context, path, cursor string) (watcher *
 // Watch returns a watcher of the changes after cursor. If that is empty, they include every change that is acknowledged after
 // the return. ctx has no effect on the result. Under [WithCaller], the directory needs read and search permission.
 //
-// It fails with EINVAL for a damaged cursor, ENOTSUP if a node is too old, and EMFILE if the client has too many watchers.
+// It fails with EINVAL for a damaged cursor, and EMFILE if the client has too many watchers.
 func (inodes *InodeClient) Watch(ctx context.Context, directory Inode, cursor string) (*Watcher, error) {
 	if err := inodes.checkWatchable(ctx, directory); err != nil {
 		return nil, err
@@ -168,6 +179,10 @@ func (watcher *Watcher) Close() {
 		watcher.cursor, watcher.feed = watcher.feed.GetCursor(), nil
 		watcher.inodes.watcherCount.Add(-1)
 	}
+	if watcher.listing != nil {
+		watcher.listing.cancel()
+		watcher.listing = nil
+	}
 }
 
 // advanceFeed gives the feed the listing that it needs, or one response.
@@ -195,14 +210,43 @@ func (watcher *Watcher) advanceFeed(ctx context.Context) error {
 	return convertError(err)
 }
 
-func (watcher *Watcher) listFiles(ctx context.Context) error {
-	return watcher.feed.SetListing(func(addFile func(string, volume.InodeID) error) error {
-		return watcher.inodes.OpenDirectory(watcher.directory).visitAll(ctx, func(entry DirectoryEntry) error {
-			if entry.Type != syscall.S_IFREG {
-				return nil
+func (watcher *Watcher) startListing(ctx context.Context) *fileListing {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	listing := &fileListing{cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(listing.done)
+		defer cancel()
+		listing.err = watcher.inodes.OpenDirectory(watcher.directory).visitAll(ctx, func(entry DirectoryEntry) error {
+			if entry.Type == syscall.S_IFREG {
+				listing.files = append(listing.files, entry)
 			}
-			return addFile(entry.Name, volume.InodeID(entry.Inode))
+			if len(listing.files) > watchfeed.MaxFileCount {
+				return syscall.EOVERFLOW
+			}
+			return nil
 		})
+	}()
+	return listing
+}
+
+func (watcher *Watcher) listFiles(ctx context.Context) error {
+	if watcher.listing == nil {
+		watcher.listing = watcher.startListing(ctx)
+	}
+	listing := watcher.listing
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-listing.done:
+	}
+	watcher.listing = nil
+	return watcher.feed.SetListing(func(addFile func(string, volume.InodeID) error) error {
+		for _, file := range listing.files {
+			if err := addFile(file.Name, volume.InodeID(file.Inode)); err != nil {
+				return err
+			}
+		}
+		return listing.err
 	})
 }
 
@@ -222,9 +266,6 @@ func (watcher *Watcher) receivePage(ctx context.Context, session *router.Session
 	case reply := <-watcher.replies:
 		watcher.pollCount--
 		watcher.feed.HandleResponse(reply.request, reply.Response)
-		if errors.Is(reply.Err, router.ErrInvalidRequest) {
-			return &causeError{syscall.ENOTSUP, fmt.Errorf("a node of shard %d does not support watches, and needs an upgrade: %w", reply.request.Shard, reply.Err)}
-		}
 		return reply.Err
 	}
 }

@@ -360,6 +360,7 @@ Bugs:
 
 ## Kubernetes, copy commands and the Go API
 
+- [A watcher stalled after a gap, or exited after a restart](bug-watch-stalls-or-exits.md)
 - [The loop for `kivo watch` lost events](bug-watch-recipe-loses-events.md)
 - [`kivo extract` read archives unlike tar and unzip](bug-extract-differs-from-tar-and-unzip.md)
 - [The web guide answered 200 before a checked save](bug-web-guide-answers-before-save.md)

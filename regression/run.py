@@ -30,6 +30,7 @@ LISTED_RUN_COUNT = 5
 class ListEntry:
     list_name: str
     is_intermittent: bool
+    is_slow: bool
 
 
 @dataclass(frozen=True)
@@ -59,14 +60,14 @@ def read_list_entries(scripts: dict[str, Path]) -> dict[str, ListEntry]:
                 sys.exit(f"{list_name}.txt lists {name}, which is not a script")
             if name in entries:
                 sys.exit(f"{list_name}.txt lists {name}, which {entries[name].list_name}.txt already lists")
-            if marks not in ([], ["intermittent"]):
-                sys.exit(f"{list_name}.txt marks {name} as {' '.join(marks)!r}; the only mark is 'intermittent'")
-            entries[name] = ListEntry(list_name, is_intermittent=bool(marks))
+            if marks not in ([], ["intermittent"], ["slow"]):
+                sys.exit(f"{list_name}.txt marks {name} as {' '.join(marks)!r}; expected no mark, 'intermittent' or 'slow'")
+            entries[name] = ListEntry(list_name, is_intermittent="intermittent" in marks, is_slow="slow" in marks)
     return entries
 
 
 def select_names(patterns: list[str], scripts: dict[str, Path], entries: dict[str, ListEntry]) -> set[str]:
-    """Returns the scripts that patterns select by AREA, SCRIPT, AREA/SCRIPT or list name, or all if patterns is empty."""
+    """Returns the scripts that patterns select by AREA, SCRIPT, AREA/SCRIPT or list name, or all but the slow ones if patterns is empty."""
     selected_names: set[str] = set()
     for pattern in patterns:
         if pattern in LIST_NAMES:
@@ -75,7 +76,7 @@ def select_names(patterns: list[str], scripts: dict[str, Path], entries: dict[st
             selected_names.update(matches)
         else:
             sys.exit(f"no area, script or list is named {pattern!r}")
-    return selected_names if patterns else set(scripts)
+    return selected_names if patterns else {name for name in scripts if name not in entries or not entries[name].is_slow}
 
 
 def read_durations(scripts: dict[str, Path]) -> dict[str, float]:
@@ -140,7 +141,7 @@ def describe_mismatch(name: str, outcome: str, entry: ListEntry | None) -> str |
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", metavar="NAME", help="AREA, SCRIPT, AREA/SCRIPT, expected_failures or limits; default: all")
+    parser.add_argument("names", nargs="*", metavar="NAME", help="AREA, SCRIPT, AREA/SCRIPT, expected_failures or limits; default: all but the slow ones")
     parser.add_argument("--kivo", default="bin/kivo")
     parser.add_argument("--control", action="store_true", help="leave each trigger out; every script must pass")
     parser.add_argument("--jobs", type=int, default=8)

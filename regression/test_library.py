@@ -54,6 +54,7 @@ class RunnerTest(unittest.TestCase):
             ("area/a", ["PASS", "PASS", "FAIL"], 0, 3),
             ("area/a", ["PASS"], 1, LISTED_RUN_COUNT),
             ("area/a", ["PASS", "ERROR", "FAIL"], 1, 2),
+            ("area/a slow", ["ERROR"], 0, 0),
             ("area/a intermittent", ["PASS"], 0, 1),
             ("area/a intermittent", ["FAIL"], 0, 1),
             ("area/a intermittent", ["ERROR"], 1, 1),
@@ -71,7 +72,7 @@ class RunnerTest(unittest.TestCase):
         for file_contents, expected_message in [
             ({"limits": "area/absent"}, "not a script"),
             ({"limits": "area/a", "expected_failures": "area/a"}, "already lists"),
-            ({"expected_failures": "area/a flaky"}, "the only mark"),
+            ({"expected_failures": "area/a flaky"}, "expected no mark"),
         ]:
             with self.subTest(file_contents):
                 status, runs, output = self.run_runner({"a": ["FAIL"]}, **file_contents)

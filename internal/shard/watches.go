@@ -104,10 +104,9 @@ func (replica *Replica) refusePoll(poll *watchPoll) *metapb.Response {
 	switch {
 	case poll.attachment.isFenced.Load():
 		return &metapb.Response{Status: metapb.Status_STATUS_FENCED}
-	case !replica.isServing() || tenant != 0 && !replica.state.Tenants.IsActive(tenant):
+	// No client exists before version 4, so a replica with an earlier version than 3, whose entries have no positions, is behind.
+	case !replica.isServing() || replica.state.Version < volume.ClusterVersion3 || tenant != 0 && !replica.state.Tenants.IsActive(tenant):
 		return &metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE}
-	case replica.state.Version < volume.ClusterVersion3:
-		return &metapb.Response{Errno: uint32(syscall.ENOTSUP)} // No entry has a position.
 	case request.After != nil || volume.InodeID(request.Directory).Shard() != replica.id:
 		return nil
 	}
