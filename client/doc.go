@@ -29,7 +29,7 @@
 //   - Open sees at least what the last Lookup or GetAttributes returned. Without a lease it uses that result for up to 500 ms, so call
 //     one of those first. Handle.ReadAt sees every earlier save, and takes a round trip if the file has no lease.
 //   - A gateway that caches content fills it with Handle.ReadLatestAt, and calls WatchContent in Invalidate to keep a lease on a file
-//     that keeps changing.
+//     that keeps changing. PinContent does the same, and keeps a scan or other open files from evicting that lease.
 //   - Create fails with EEXIST if the name exists, with or without O_EXCL. Look it up again and call Open.
 //   - Listing.Read streams a directory in pages. With attributes, LookupCached then answers for the entries that are leased. ReadAfter
 //     continues from a name instead of an index.

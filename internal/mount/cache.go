@@ -64,7 +64,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		cacheCore:  core,
 		names:      &nameCache{core, newEntryTable()},
 		attributes: &attributeCache{core, make(map[client.Inode][]*walkBarrier)},
-		pages:      &pageCache{core, make(map[client.Inode]struct{}), make(map[client.Inode]struct{})},
+		pages:      &pageCache{core, make(map[client.Inode]struct{}), make(map[client.Inode]struct{}), make(map[client.Inode]time.Time)},
 		sizes:      &sizeCache{core},
 		mappings:   &mappingCache{core, make(map[client.Inode]*mappingLease)},
 	}

@@ -247,8 +247,9 @@ func (watcher *directoryWatcher) resolveBarrier(ctx context.Context, barrier *wa
 func (watcher *directoryWatcher) watchDirectory(ctx context.Context, directory client.Inode, isDisplaced bool) {
 	for backoff := (wait.Backoff{Min: directoryLockTimeout, Max: maxWatchRetryDelay}); ctx.Err() == nil; {
 		// The lease comes first, so that it is recalled for every rename that the check misses.
-		content, err := watcher.fileSystem.inodes.WatchContent(ctx, directory)
+		content, pin, err := watcher.fileSystem.inodes.PinContent(ctx, directory)
 		if err == nil {
+			context.AfterFunc(ctx, pin.Release)
 			err = watcher.correctPosition(ctx, directory, isDisplaced)
 		}
 		if isDisplaced = isDisplaced && err != nil; errors.Is(err, syscall.ESTALE) || err == nil && content.IsLeased {

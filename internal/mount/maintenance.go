@@ -78,9 +78,10 @@ func (renewer *pageRenewer) renewFiles(ctx context.Context) {
 		})
 	}
 	for _, inode := range fileSystem.cache.pages.getUnwatchedFiles() {
-		renewer.startRenewal(ctx, &renewer.watching, inode, func(ctx context.Context) {
-			fileSystem.watchFile(ctx, inode, time.Now().Add(volume.LeaseTerm))
-		})
+		renewer.startRenewal(ctx, &renewer.watching, inode, func(ctx context.Context) { fileSystem.watchFile(ctx, inode) })
+	}
+	for _, inode := range fileSystem.cache.pages.getUnpinnedFiles() {
+		renewer.startRenewal(ctx, &renewer.watching, inode, func(ctx context.Context) { fileSystem.pinFile(ctx, inode) })
 	}
 }
 

@@ -50,6 +50,10 @@ type node struct {
 	appends appendState
 	// isWatchStarted is set while each recall renews the lease; see [handler.startWatch].
 	isWatchStarted bool
+	// hasFirstWatch is set once the file has had a lease since isWatchStarted was set.
+	hasFirstWatch bool
+	// pin is nil, or is that of the latest watch.
+	pin *client.ContentPin
 	// raiseConfirmed is nil, or is closed when the raises of the size are confirmed.
 	raiseConfirmed chan struct{}
 	// reloadTarget is that of the latest reload of the size.

@@ -21,6 +21,8 @@ type pageCache struct {
 	unleasedFiles map[client.Inode]struct{}
 	// unwatchedFiles holds the inodes that are open for reading, and whose next change may recall nothing.
 	unwatchedFiles map[client.Inode]struct{}
+	// unpinnedFiles holds the time of the open for the inodes that are open for reading under a lease that can be evicted.
+	unpinnedFiles map[client.Inode]time.Time
 }
 
 type pageDrop struct {
@@ -129,7 +131,10 @@ func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *clien
 		cache.unleasedFiles[file.inode] = struct{}{}
 	}
 	if file.isReadable() && cache.recalls.willRecall(reply, file.inode, attributes) {
-		node.isWatchStarted = true
+		if !node.isWatchStarted {
+			cache.unpinnedFiles[file.inode] = time.Now()
+		}
+		node.isWatchStarted, node.hasFirstWatch = true, true
 	} else if file.isReadable() && !node.isWatchStarted {
 		cache.unwatchedFiles[file.inode] = struct{}{}
 	}
@@ -202,7 +207,9 @@ func (cache *pageCache) closeFile(file *openFile) {
 		delete(cache.unleasedFiles, file.inode)
 	}
 	if remaining.Readers == 0 {
-		node.isWatchStarted = false
+		node.pin.Release()
+		node.isWatchStarted, node.hasFirstWatch, node.pin = false, false, nil
+		delete(cache.unpinnedFiles, file.inode)
 		delete(cache.unwatchedFiles, file.inode)
 	}
 	file.node.lastUse = time.Now()

@@ -112,6 +112,7 @@ func (replica *Replica) pruneTables(now time.Time) {
 		replica.listingHistories.prune(now)
 	}
 	if tickCount%ticksPerRelinquish == 0 {
+		replica.acquirePinnedLeases(now)
 		replica.relinquishExcessLeases(now)
 	}
 	if tickCount%ticksPerRefresh == 0 {

@@ -87,6 +87,9 @@ func (check *checker) checkCache(client *modelClient) {
 
 // extractFacts returns all that a client learns from response.
 func extractFacts(request *metapb.Request, response *metapb.Response) (facts []fact) {
+	if request.GetGetInode().GetIsWatch() {
+		return nil // A client neither caches nor returns that answer.
+	}
 	addFact := func(key volume.Key, value uint64, leaseKey volume.Key, isLeased bool) {
 		if !isLeased {
 			leaseKey = volume.Key{}

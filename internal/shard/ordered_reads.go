@@ -33,6 +33,7 @@ func (batch *readBatch) add(current orderedRead, acquire *metapb.Acquire) {
 		return
 	}
 	batch.acquire.Keys = append(batch.acquire.Keys, acquire.Keys...)
+	batch.acquire.PinnedKeys = append(batch.acquire.PinnedKeys, acquire.PinnedKeys...)
 	batch.acquire.IfPresent = append(batch.acquire.IfPresent, acquire.IfPresent...)
 	batch.acquire.Retentions = append(batch.acquire.Retentions, acquire.Retentions...)
 }
@@ -48,7 +49,7 @@ func (batch readBatch) isAbandoned() bool {
 
 // orderRead sends acquire through the log, and calls restart in the state right after it.
 func (replica *Replica) orderRead(current *read, acquire *metapb.Acquire, restart func(*read, time.Time), now time.Time) {
-	replica.admit(current.call, baseWork+getKeysWork(acquire.Keys), func(now time.Time) {
+	replica.admit(current.call, baseWork+getKeysWork(acquire.Keys)+getKeysWork(acquire.PinnedKeys), func(now time.Time) {
 		replica.Metrics.orderedReads.Inc()
 		if !replica.orderedReads.hasRoom(acquire) {
 			replica.proposeOrderedReads(now)
@@ -63,6 +64,7 @@ func (replica *Replica) proposeOrderedReads(now time.Time) {
 	}
 	batch := replica.orderedReads
 	replica.orderedReads = readBatch{}
+	batch.acquire.PinnedKeyCount = uint32(replica.getPinnedLeaseCount())
 	replica.proposeWithConfirmations(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: batch.acquire}}, &proposal{
 		// Each read costs this replica as much as an entry.
 		work:        baseWork * (len(batch.reads) - 1),

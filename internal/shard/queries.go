@@ -101,18 +101,26 @@ func (attempt *readAttempt) getInode(inode volume.InodeID, offset uint64, extent
 // because the caller may withhold an acknowledgement: not for a release, and not for an upload, whose confirmation follows one.
 func (attempt *readAttempt) watchInode(inode volume.InodeID) syscall.Errno {
 	key := volume.InodeKey(inode)
-	attempt.requireCurrentKey(key, false)
-	attempt.read.blockedKey, attempt.isParked = volume.Key{}, attempt.read.awaitedBarrier.index != 0
+	if attempt.read.pin.ID == 0 {
+		attempt.requireCurrentKey(key, false)
+		attempt.read.blockedKey, attempt.isParked = volume.Key{}, attempt.read.awaitedBarrier.index != 0
+	}
 	attributes, isFound := namespace.GetAttributes(attempt.replica.store, inode)
 	if !isFound {
 		return syscall.ESTALE
 	}
-	if attempt.acquire != nil {
-		attempt.addAcquiredKey(key)
-	}
-	fact := &metapb.InodeState{Attributes: attributes}
+	fact, isPinned := &metapb.InodeState{Attributes: attributes}, attempt.GetGetInode().IsPinned
 	attempt.response.Inodes = append(attempt.response.Inodes, fact)
-	attempt.offerLease(key, &fact.IsLeased)
+	switch {
+	case attempt.acquire != nil && isPinned && attempt.replica.state.Version.HasPinnedLeases():
+		attempt.acquire.PinnedKeys = append(attempt.acquire.PinnedKeys, metapb.EncodeKey(key))
+	case attempt.acquire != nil:
+		attempt.addAcquiredKey(key)
+	case !isPinned:
+		attempt.offerLease(key, &fact.IsLeased)
+	case !attempt.isParked && !attempt.isAwaitingPrefetch:
+		fact.IsLeased = attempt.pinKey(key)
+	}
 	return 0
 }
 

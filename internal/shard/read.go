@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -27,6 +28,8 @@ type read struct {
 	hasAwaitedPrefetch bool
 	// freshIndex is the applied index at which the state first was recent enough, or 0.
 	freshIndex uint64
+	// pin is set once a pinned watch has requested its sublease.
+	pin lease.Pin
 
 	// A parked read waits for awaitedBarrier if that is set, and otherwise for blockedKey.
 	awaitedBarrier readBarrier

@@ -111,16 +111,23 @@ func (replica *Replica) observeRegionLease(entry *appliedEntry) {
 	}
 }
 
-// relinquishExcessLeases keeps this region's logged leases near their target count, giving up unused ones first.
+// relinquishExcessLeases keeps this region's logged leases near their target count, giving up unused ones first, and pinned ones never.
 func (replica *Replica) relinquishExcessLeases(now time.Time) {
-	const batchSize, sampleSize = 512, 4096
-	excess := replica.state.Leases.Count(replica.Region) - lease.TargetRegionLeaseCount
+	const batchSize, sampleSize, maxSkippedCount = 512, 4096, 32 << 10
+	pinnedCount := replica.getPinnedLeaseCount()
+	excess := replica.state.Leases.Count(replica.Region) - pinnedCount - lease.TargetRegionLeaseCount
 	if excess <= 0 || !replica.hasLease(now) {
 		return
 	}
 	var unused, used []*metapb.Key
-	sampledCount := 0
+	sampledCount, skippedCount := 0, 0
 	for key := range replica.state.Leases.GetKeys(replica.Region) {
+		if pinnedCount > 0 && replica.subleases.IsPinned(key) {
+			if skippedCount++; skippedCount == maxSkippedCount {
+				break
+			}
+			continue
+		}
 		if key.Kind != volume.KindSubtree && !replica.subleases.IsLeased(key) {
 			unused = append(unused, metapb.EncodeKey(key))
 		} else if len(used) < min(excess, batchSize) {

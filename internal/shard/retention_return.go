@@ -37,8 +37,11 @@ func (replica *Replica) returnRetentions(keys []volume.Key, now time.Time) {
 		limit = maxChurnKeptKeyCount
 	}
 	subleased, recalled := replica.findReturningKeys()
+	// A pinned key is subleased during the return, so its recall would only cause the next watch.
+	pinned := slices.DeleteFunc(slices.Clone(subleased), func(key volume.Key) bool { return !replica.subleases.IsPinned(key) })
+	subleased = slices.DeleteFunc(subleased, replica.subleases.IsPinned)
 	if len(subleased)+len(recalled) <= limit {
-		replica.proposeReturn(slices.Concat(subleased, recalled), now)
+		replica.proposeReturn(slices.Concat(pinned[:min(len(pinned), maxKeptKeyCount)], subleased, recalled), now)
 	} else if len(subleased) > limit {
 		replica.subleases.Recall(subleased[limit:], lease.Cause{}, now)
 	}

@@ -12,7 +12,7 @@ const (
 
 func getEntryWork(entry *metapb.LogEntry) int {
 	return getOperationWork(entry.GetOperation().GetNamespace()) + len(entry.UploadConfirmations) +
-		getKeysWork(entry.GetAcquire().GetKeys()) + getKeysWork(entry.GetRelinquish().GetKeys())
+		getKeysWork(entry.GetAcquire().GetKeys()) + getKeysWork(entry.GetAcquire().GetPinnedKeys()) + getKeysWork(entry.GetRelinquish().GetKeys())
 }
 
 // getOperationWork returns baseWork for nil.

@@ -215,6 +215,9 @@ func (session *Session) handleResponse(stream *stream, response *metapb.Response
 		if granted != nil {
 			Stream{stream}.Acknowledge(granted.GetId())
 		}
+		if response.GetPinId() != 0 {
+			Stream{stream}.AcknowledgeLater(response.GetPinId())
+		}
 		return
 	}
 	request.callback(reply)

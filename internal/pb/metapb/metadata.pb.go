@@ -1557,7 +1557,10 @@ type GetInode struct {
 	NeedsTimes bool `protobuf:"varint,2,opt,name=needs_times,json=needsTimes,proto3" json:"needs_times,omitempty"`
 	// The inode is subleased despite any cool-down, and the answer does not wait for its release, so a client can ask before
 	// it acknowledges a recall. The client must not cache the answer, or return it to a program.
-	IsWatch       bool `protobuf:"varint,3,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"`
+	IsWatch bool `protobuf:"varint,3,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"`
+	// With is_watch: no limit evicts the sublease until the client has acknowledged Response.pin_id. is_leased is also
+	// set if an Invalidation since the request has recalled it, so the client must acknowledge that only after another watch.
+	IsPinned      bool `protobuf:"varint,4,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1612,13 @@ func (x *GetInode) GetNeedsTimes() bool {
 func (x *GetInode) GetIsWatch() bool {
 	if x != nil {
 		return x.IsWatch
+	}
+	return false
+}
+
+func (x *GetInode) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
 	}
 	return false
 }
@@ -2016,6 +2026,8 @@ type Response struct {
 	// After ReadDirectory: names holds each name that has changed since base_index, with inode 0 if it is absent.
 	IsDifference bool        `protobuf:"varint,18,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
 	WriteLease   *WriteLease `protobuf:"bytes,20,opt,name=write_lease,json=writeLease,proto3" json:"write_lease,omitempty"`
+	// After GetInode with is_pinned, unless the replica is of cluster version 4. It is acknowledged like an Invalidation.
+	PinId uint64 `protobuf:"varint,21,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
 	// With STATUS_OK: the last entry that the replica has applied.
 	Position *ShardPosition `protobuf:"bytes,30,opt,name=position,proto3" json:"position,omitempty"`
 	// After GetUsage with a tenant that exists.
@@ -2175,6 +2187,13 @@ func (x *Response) GetWriteLease() *WriteLease {
 		return x.WriteLease
 	}
 	return nil
+}
+
+func (x *Response) GetPinId() uint64 {
+	if x != nil {
+		return x.PinId
+	}
+	return 0
 }
 
 func (x *Response) GetPosition() *ShardPosition {
@@ -2523,12 +2542,13 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x06Lookup\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12.\n" +
-	"\x13is_absence_uncached\x18\x03 \x01(\bR\x11isAbsenceUncached\"\\\n" +
+	"\x13is_absence_uncached\x18\x03 \x01(\bR\x11isAbsenceUncached\"y\n" +
 	"\bGetInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x1f\n" +
 	"\vneeds_times\x18\x02 \x01(\bR\n" +
 	"needsTimes\x12\x19\n" +
-	"\bis_watch\x18\x03 \x01(\bR\aisWatch\"\x8c\x02\n" +
+	"\bis_watch\x18\x03 \x01(\bR\aisWatch\x12\x1b\n" +
+	"\tis_pinned\x18\x04 \x01(\bR\bisPinned\"\x8c\x02\n" +
 	"\rReadDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -2558,7 +2578,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\x81\b\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\x98\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -2578,7 +2598,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x11quiet_entry_count\x18\x0e \x01(\rR\x0fquietEntryCount\x12#\n" +
 	"\ris_difference\x18\x12 \x01(\bR\fisDifference\x126\n" +
 	"\vwrite_lease\x18\x14 \x01(\v2\x15.kivo.meta.WriteLeaseR\n" +
-	"writeLease\x124\n" +
+	"writeLease\x12\x15\n" +
+	"\x06pin_id\x18\x15 \x01(\x04R\x05pinId\x124\n" +
 	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\x123\n" +
 	"\n" +
 	"tenant_row\x182 \x01(\v2\x14.kivo.meta.TenantRowR\ttenantRow\x127\n" +

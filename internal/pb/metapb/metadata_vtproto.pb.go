@@ -587,6 +587,7 @@ func (m *GetInode) CloneVT() *GetInode {
 	r.Inode = m.Inode
 	r.NeedsTimes = m.NeedsTimes
 	r.IsWatch = m.IsWatch
+	r.IsPinned = m.IsPinned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -745,6 +746,7 @@ func (m *Response) CloneVT() *Response {
 	r.QuietEntryCount = m.QuietEntryCount
 	r.IsDifference = m.IsDifference
 	r.WriteLease = m.WriteLease.CloneVT()
+	r.PinId = m.PinId
 	r.Position = m.Position.CloneVT()
 	r.TenantRow = m.TenantRow.CloneVT()
 	r.Allowance = m.Allowance.CloneVT()
@@ -2342,6 +2344,16 @@ func (m *GetInode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPinned {
+		i--
+		if m.IsPinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsWatch {
 		i--
 		if m.IsWatch {
@@ -2812,6 +2824,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.PinId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.WriteLease != nil {
 		size, err := m.WriteLease.MarshalToSizedBufferVT(dAtA[:i])
@@ -3784,6 +3803,9 @@ func (m *GetInode) SizeVT() (n int) {
 	if m.IsWatch {
 		n += 2
 	}
+	if m.IsPinned {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3975,6 +3997,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.WriteLease != nil {
 		l = m.WriteLease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PinId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinId))
 	}
 	if m.Position != nil {
 		l = m.Position.SizeVT()
@@ -7305,6 +7330,26 @@ func (m *GetInode) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsWatch = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8530,6 +8575,25 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinId", wireType)
+			}
+			m.PinId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Position", wireType)

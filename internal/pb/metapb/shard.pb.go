@@ -830,9 +830,13 @@ type Acquire struct {
 	// The proposer waits for every region's confirmation of this entry.
 	IsBarrier bool `protobuf:"varint,3,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
 	// Subtrees to lease and retain. Apply sets region and unix_nanoseconds.
-	Retentions    []*Retention `protobuf:"bytes,4,rep,name=retentions,proto3" json:"retentions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retentions []*Retention `protobuf:"bytes,4,rep,name=retentions,proto3" json:"retentions,omitempty"`
+	// Keys with a pinned sublease. Each gets a lease of its own, even if the region holds it or is at its limit.
+	PinnedKeys []*Key `protobuf:"bytes,5,rep,name=pinned_keys,json=pinnedKeys,proto3" json:"pinned_keys,omitempty"`
+	// The proposer's keys with a pinned sublease. The region's limit is that much higher for keys and if_present.
+	PinnedKeyCount uint32 `protobuf:"varint,6,opt,name=pinned_key_count,json=pinnedKeyCount,proto3" json:"pinned_key_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Acquire) Reset() {
@@ -891,6 +895,20 @@ func (x *Acquire) GetRetentions() []*Retention {
 		return x.Retentions
 	}
 	return nil
+}
+
+func (x *Acquire) GetPinnedKeys() []*Key {
+	if x != nil {
+		return x.PinnedKeys
+	}
+	return nil
+}
+
+func (x *Acquire) GetPinnedKeyCount() uint32 {
+	if x != nil {
+		return x.PinnedKeyCount
+	}
+	return 0
 }
 
 // Retention is a lease on a directory that other regions' writes do not revoke. Its region confirms each of them.
@@ -2843,7 +2861,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x06tenant\x182 \x01(\v2\x17.kivo.meta.TenantResultR\x06tenant\"T\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
-	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\"\xb4\x01\n" +
+	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\"\x8f\x02\n" +
 	"\aAcquire\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x120\n" +
 	"\n" +
@@ -2852,7 +2870,10 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"is_barrier\x18\x03 \x01(\bR\tisBarrier\x124\n" +
 	"\n" +
 	"retentions\x18\x04 \x03(\v2\x14.kivo.meta.RetentionR\n" +
-	"retentions\"\xb9\x01\n" +
+	"retentions\x12/\n" +
+	"\vpinned_keys\x18\x05 \x03(\v2\x0e.kivo.meta.KeyR\n" +
+	"pinnedKeys\x12(\n" +
+	"\x10pinned_key_count\x18\x06 \x01(\rR\x0epinnedKeyCount\"\xb9\x01\n" +
 	"\tRetention\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\x06R\x04root\x122\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1a.kivo.meta.RetentionReasonR\x06reason\x12\x16\n" +
@@ -3120,48 +3141,49 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	48, // 22: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
 	49, // 23: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
 	9,  // 24: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
-	0,  // 25: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
-	9,  // 26: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
-	48, // 27: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	48, // 28: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
-	17, // 29: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	18, // 30: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
-	1,  // 31: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
-	19, // 32: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
-	22, // 33: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	19, // 34: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	25, // 35: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
-	26, // 36: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
-	19, // 37: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	9,  // 38: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
-	29, // 39: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	35, // 40: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	36, // 41: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	37, // 42: kivo.meta.Activity.client_delays:type_name -> kivo.meta.ClientDelay
-	29, // 43: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	7,  // 44: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	21, // 45: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	28, // 46: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	24, // 47: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	50, // 48: kivo.meta.Shards.ListTenantRows:input_type -> kivo.meta.TenantRowsRequest
-	30, // 49: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	31, // 50: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	33, // 51: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	51, // 52: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	6,  // 53: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	23, // 54: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	29, // 55: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	27, // 56: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	52, // 57: kivo.meta.Shards.ListTenantRows:output_type -> kivo.meta.TenantRows
-	32, // 58: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	32, // 59: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	34, // 60: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	53, // 61: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	53, // [53:62] is the sub-list for method output_type
-	44, // [44:53] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	48, // 25: kivo.meta.Acquire.pinned_keys:type_name -> kivo.meta.Key
+	0,  // 26: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
+	9,  // 27: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
+	48, // 28: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	48, // 29: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	17, // 30: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
+	18, // 31: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
+	1,  // 32: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	19, // 33: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
+	22, // 34: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	19, // 35: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	25, // 36: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
+	26, // 37: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
+	19, // 38: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	9,  // 39: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	29, // 40: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	35, // 41: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	36, // 42: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	37, // 43: kivo.meta.Activity.client_delays:type_name -> kivo.meta.ClientDelay
+	29, // 44: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	7,  // 45: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	21, // 46: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	28, // 47: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	24, // 48: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	50, // 49: kivo.meta.Shards.ListTenantRows:input_type -> kivo.meta.TenantRowsRequest
+	30, // 50: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	31, // 51: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	33, // 52: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	51, // 53: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	6,  // 54: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	23, // 55: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	29, // 56: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	27, // 57: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	52, // 58: kivo.meta.Shards.ListTenantRows:output_type -> kivo.meta.TenantRows
+	32, // 59: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	32, // 60: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	34, // 61: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	53, // 62: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	54, // [54:63] is the sub-list for method output_type
+	45, // [45:54] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }

@@ -314,6 +314,7 @@ func (m *Acquire) CloneVT() *Acquire {
 	}
 	r := new(Acquire)
 	r.IsBarrier = m.IsBarrier
+	r.PinnedKeyCount = m.PinnedKeyCount
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*Key, len(rhs))
 		for k, v := range rhs {
@@ -334,6 +335,13 @@ func (m *Acquire) CloneVT() *Acquire {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Retentions = tmpContainer
+	}
+	if rhs := m.PinnedKeys; rhs != nil {
+		tmpContainer := make([]*Key, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PinnedKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1858,6 +1866,23 @@ func (m *Acquire) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PinnedKeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinnedKeyCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.PinnedKeys) > 0 {
+		for iNdEx := len(m.PinnedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PinnedKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.Retentions) > 0 {
 		for iNdEx := len(m.Retentions) - 1; iNdEx >= 0; iNdEx-- {
@@ -4055,6 +4080,15 @@ func (m *Acquire) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.PinnedKeys) > 0 {
+		for _, e := range m.PinnedKeys {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PinnedKeyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PinnedKeyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6411,6 +6445,59 @@ func (m *Acquire) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PinnedKeys = append(m.PinnedKeys, &Key{})
+			if err := m.PinnedKeys[len(m.PinnedKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedKeyCount", wireType)
+			}
+			m.PinnedKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinnedKeyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

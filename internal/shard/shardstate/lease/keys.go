@@ -14,6 +14,8 @@ type slot struct {
 	key     volume.Key
 	scope   volume.InodeID
 	holders []holderID
+	// pinCount is the number of holders that have pinned the key.
+	pinCount int
 	// previous and next link the slots of one scope.
 	previous, next slotIndex
 	// releasedValue is 0 if it is unknown.
@@ -89,14 +91,18 @@ func (table *keyTable) removeHolder(index slotIndex, holder holderID) {
 	*entry, table.freeIndexes = slot{holders: entry.holders}, append(table.freeIndexes, index)
 }
 
-// sampleHolder returns a holder of some key, so holders are chosen in proportion to their keys. The table must not be empty.
-func (table *keyTable) sampleHolder() holderID {
+// sampleHolder returns the holder of some sublease for which isEvictable is true, so holders are chosen in proportion to their keys.
+// There must be such a sublease.
+func (table *keyTable) sampleHolder(isEvictable func(holderID, slotIndex) bool) holderID {
 	// A stride that is prime and above the number of slots visits every one, and skips the neighbours that one listing filled.
 	const stride = 2654435761
 	for {
 		table.lastSampled = (table.lastSampled + stride) % len(table.slots)
-		if holders := table.slots[table.lastSampled].holders; len(holders) > 0 {
-			return holders[table.lastSampled%len(holders)]
+		holders := table.slots[table.lastSampled].holders
+		for offset := range holders {
+			if holder := holders[(table.lastSampled+offset)%len(holders)]; isEvictable(holder, slotIndex(table.lastSampled)) {
+				return holder
+			}
 		}
 	}
 }

@@ -92,7 +92,9 @@ func (table *Subleases) FindRecalledKeys(isMatch func(volume.Key) bool) []volume
 }
 
 // Acknowledge finishes the recall of holder with this ID, if it is outstanding, and returns it or nil.
+// The ID of a Pin ends that pin, and leaves an ordinary sublease.
 func (table *Subleases) Acknowledge(holder *Holder, id uint64) *Recall {
+	table.unpin(holder, holder.pinIndexes[id])
 	recall := holder.recalls[id]
 	if recall != nil {
 		table.finishRecall(recall)
@@ -182,7 +184,7 @@ func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cau
 		recall.OwnSequence = cause.Sequence
 	}
 	for _, key := range keys {
-		if index := table.keys.byKey.Get(key); holder.grants[index] != 0 {
+		if index := table.keys.byKey.Get(key); holder.getGrant(index) != 0 {
 			table.remove(holder, index)
 			appendToList(&table.recallsByKey, key, recall)
 			recall.Keys = append(recall.Keys, key)

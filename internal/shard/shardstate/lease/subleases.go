@@ -13,7 +13,7 @@ const (
 	// ClientTerm is the longest client lease. With its margin, a client that never
 	// answers a recall delays a writer by less than volume.LeaseTerm.
 	ClientTerm = volume.LeaseTerm - 2*volume.LeaseMargin
-	// MaxHolderKeyCount bounds the subleases of one client in one shard.
+	// MaxHolderKeyCount bounds the subleases of one client in one shard. These limits exclude pinned subleases.
 	MaxHolderKeyCount = 32 << 10
 	// MaxSubleaseCount bounds the subleases of all clients in one shard, and MaxKeyCount their distinct keys.
 	MaxSubleaseCount = 4 << 20
@@ -38,8 +38,11 @@ type Holder struct {
 	id     holderID
 	term
 	// grants contains no pointers, so the collector skips the millions that many clients of one tree hold.
-	grants  map[slotIndex]GrantID
-	recalls map[uint64]*Recall
+	grants map[slotIndex]GrantID
+	// pins holds the pinned subleases, which are not in grants. pinIndexes finds them by Pin.ID.
+	pins       map[slotIndex]Pin
+	pinIndexes map[uint64]slotIndex
+	recalls    map[uint64]*Recall
 	// recallOrder lists the recalls from the oldest outstanding one on.
 	recallOrder []*Recall
 	// pendingKeys collects the keys of the current call of Subleases.Recall, and is otherwise nil.
@@ -52,7 +55,17 @@ type Holder struct {
 
 // NewHolder returns a holder with no subleases, which can be renewed at once. Connect adds it to a table.
 func NewHolder(client Client) *Holder {
-	return &Holder{client: client, term: term{epoch: client.NextID()}, grants: map[slotIndex]GrantID{}, recalls: map[uint64]*Recall{}}
+	return &Holder{
+		client: client, term: term{epoch: client.NextID()}, grants: map[slotIndex]GrantID{},
+		pins: map[slotIndex]Pin{}, pinIndexes: map[uint64]slotIndex{}, recalls: map[uint64]*Recall{},
+	}
+}
+
+func (holder *Holder) getGrant(index slotIndex) GrantID {
+	if grant := holder.grants[index]; grant != 0 {
+		return grant
+	}
+	return holder.pins[index].grant
 }
 
 // GrantID distinguishes a sublease from an earlier, recalled one of the same key. 0 is no sublease.
@@ -71,6 +84,10 @@ type Subleases struct {
 	keys      keyTable
 	count     int
 	lastGrant GrantID
+	// pinCount is the part of count that is pinned, and pinnedKeyCount the number of their distinct keys.
+	pinCount, pinnedKeyCount int
+	// newPinnedKeys holds the pinned keys that TakeNewPinnedKeys has not returned.
+	newPinnedKeys map[slotIndex]struct{}
 	// recallsByKey and recallsByIndex contain the outstanding recalls.
 	recallsByKey   KeyMap[[]*Recall]
 	recallsByIndex map[uint64][]*Recall
@@ -81,6 +98,7 @@ func NewSubleases() *Subleases {
 	return &Subleases{
 		holders:        map[holderID]*Holder{},
 		keys:           newKeyTable(),
+		newPinnedKeys:  map[slotIndex]struct{}{},
 		recallsByIndex: map[uint64][]*Recall{},
 	}
 }
@@ -94,7 +112,7 @@ func (table *Subleases) IsLeased(key volume.Key) bool { return table.keys.byKey.
 // GetGrant returns the current sublease of key that holder has.
 func (table *Subleases) GetGrant(holder *Holder, key volume.Key) GrantID {
 	if index := table.keys.byKey.Get(key); index != 0 {
-		return holder.grants[index]
+		return holder.getGrant(index)
 	}
 	return 0
 }
@@ -142,9 +160,14 @@ func (table *Subleases) Grant(holder *Holder, key volume.Key, scope volume.Inode
 	}
 	if len(holder.grants) >= MaxHolderKeyCount {
 		table.evict(holder, now)
-	} else if table.count >= MaxSubleaseCount || table.keys.byKey.Len() >= MaxKeyCount {
-		table.evict(table.holders[table.keys.sampleHolder()], now)
+	} else if table.count-table.pinCount >= MaxSubleaseCount || table.keys.byKey.Len()-table.pinnedKeyCount >= MaxKeyCount {
+		isEvictable := func(id holderID, index slotIndex) bool { return table.holders[id].grants[index] != 0 }
+		table.evict(table.holders[table.keys.sampleHolder(isEvictable)], now)
 	}
+	return table.add(holder, key, scope)
+}
+
+func (table *Subleases) add(holder *Holder, key volume.Key, scope volume.InodeID) GrantID {
 	table.count++
 	table.lastGrant++
 	holder.grants[table.keys.addHolder(key, scope, holder.id)] = table.lastGrant
@@ -154,7 +177,7 @@ func (table *Subleases) Grant(holder *Holder, key volume.Key, scope volume.Inode
 // IsQuiescent reports whether the lease of every client has run out. Renewals must have stopped.
 func (table *Subleases) IsQuiescent(now time.Time) bool {
 	for _, holder := range table.holders {
-		if len(holder.grants)+len(holder.recalls) > 0 && !holder.isExpired(now) {
+		if len(holder.grants)+len(holder.pins)+len(holder.recalls) > 0 && !holder.isExpired(now) {
 			return false
 		}
 	}
@@ -217,6 +240,7 @@ func (table *Subleases) evict(holder *Holder, now time.Time) {
 }
 
 func (table *Subleases) remove(holder *Holder, index slotIndex) {
+	table.unpin(holder, index)
 	delete(holder.grants, index)
 	table.keys.removeHolder(index, holder.id)
 	table.count--
@@ -238,6 +262,9 @@ func (table *Subleases) resetIfExpired(holder *Holder, now time.Time) bool {
 }
 
 func (table *Subleases) dropPastEpoch(holder *Holder) {
+	for index := range holder.pins {
+		table.remove(holder, index)
+	}
 	for index := range holder.grants {
 		table.remove(holder, index)
 	}

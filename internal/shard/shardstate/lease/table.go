@@ -14,7 +14,7 @@ import (
 const (
 	// TargetRegionLeaseCount is the number of keys per shard above which a region relinquishes some.
 	TargetRegionLeaseCount = 32 << 10
-	// MaxRegionLeaseCount is the number of keys per shard at which a region is granted no more.
+	// MaxRegionLeaseCount is the number of keys per shard at which a region is granted no more. Both exclude pinned keys.
 	MaxRegionLeaseCount = 2 * TargetRegionLeaseCount
 
 	tablePrefix     = kv.LeaseBase
@@ -67,7 +67,12 @@ func (table *Table) Count(region volume.Region) int { return table.counts[region
 
 // Grant leases key to region, unless the region is at its limit.
 func (table *Table) Grant(store kv.Writer, key volume.Key, region volume.Region) {
-	if holders := table.holders.Get(key); !holders.Has(region) && table.counts[region] < MaxRegionLeaseCount {
+	table.GrantWithLimit(store, key, region, MaxRegionLeaseCount)
+}
+
+// GrantWithLimit leases key to region, unless the region has limit leases or more.
+func (table *Table) GrantWithLimit(store kv.Writer, key volume.Key, region volume.Region, limit int) {
+	if holders := table.holders.Get(key); !holders.Has(region) && table.counts[region] < limit {
 		table.save(store, key, holders.With(region))
 	}
 }
