@@ -120,6 +120,8 @@ Bugs:
 - [Capabilities of another user namespace skipped permission checks](bug-user-namespace-capabilities.md)
 - [One blocked operation slowed its key permanently](bug-waiters-form-convoy.md)
 - [An inotify watch or a restart kept unlinked inodes](bug-watched-file-not-collected.md)
+- [Full lease tables evicted the leases of open files](bug-open-files-lose-leases.md)
+- [Waits of the mount that gave up after 1 s](bug-waits-drop-guarantees.md)
 
 ## Locks, sessions and failover
 

@@ -229,9 +229,8 @@ func (watcher *directoryWatcher) scanDirectories(ctx context.Context) {
 }
 
 // resolveBarrier releases barrier once its subdirectories in use have their current positions.
+// It has no timeout, because the outcome of a rename can take a lease term or a failover. Only the waits for the kernel have one.
 func (watcher *directoryWatcher) resolveBarrier(ctx context.Context, barrier *walkBarrier, used map[client.Inode]bool) {
-	ctx, cancel := context.WithTimeout(ctx, maxWalkBarrierTime)
-	defer cancel()
 	var checks sync.WaitGroup
 	slices.Sort(barrier.subdirectories)
 	for _, directory := range slices.Compact(barrier.subdirectories) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/mount/threadinfo"
@@ -15,8 +16,8 @@ import (
 // and a read that is seen during the drop makes the mapping fail.
 
 const (
-	// maxMapperCount bounds the threads that are recorded for one file.
-	maxMapperCount = 1024
+	// minMapperPruneCount is the least number of recorded threads of one file at which the exited ones are removed.
+	minMapperPruneCount = 1024
 	// maxForeignReadWaitTime bounds the delay of a recall, because the reads may never pause, or wait for the recalling mount.
 	maxForeignReadWaitTime = 10 * time.Second
 	// foreignReadPollInterval is the least time between two searches for such reads.
@@ -25,7 +26,7 @@ const (
 
 var errDetachedForeignRead = errors.New("mapped pages were dropped during a direct read into them from another file system")
 
-// noteMapperLocked records a thread whose process may map the file writable.
+// noteMapperLocked records a thread whose process may map the file writable. It forgets only threads that have exited.
 func (mapping *mappingState) noteMapperLocked(threadID uint32) {
 	if mapping.fileCount == 0 || threadID == 0 || mapping.mapperThreads[threadID] {
 		return
@@ -33,11 +34,10 @@ func (mapping *mappingState) noteMapperLocked(threadID uint32) {
 	if mapping.mapperThreads == nil {
 		mapping.mapperThreads = make(map[uint32]bool)
 	}
-	for arbitrary := range mapping.mapperThreads {
-		if len(mapping.mapperThreads) < maxMapperCount {
-			break
-		}
-		delete(mapping.mapperThreads, arbitrary)
+	if len(mapping.mapperThreads) >= max(minMapperPruneCount, 2*mapping.liveMapperCount) {
+		// Signal 0 is not delivered.
+		maps.DeleteFunc(mapping.mapperThreads, func(recorded uint32, _ bool) bool { return errors.Is(syscall.Kill(int(recorded), 0), syscall.ESRCH) })
+		mapping.liveMapperCount = len(mapping.mapperThreads)
 	}
 	mapping.mapperThreads[threadID] = true
 }

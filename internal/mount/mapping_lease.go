@@ -42,6 +42,8 @@ type mappingState struct {
 	pins     pinnedBufferState
 	// mapperThreads holds threads that have opened or filled the file while fileCount was positive.
 	mapperThreads map[uint32]bool
+	// liveMapperCount is the size of mapperThreads after the last removal of exited threads.
+	liveMapperCount int
 	// lease is nil unless it is held. isLeasing is set while runMappingLeases runs.
 	lease     *mappingLease
 	isLeasing bool

@@ -32,25 +32,33 @@ const (
 	scanDelay = 500 * time.Millisecond
 )
 
-// These end a wait that may be part of a deadlock; see the lock order in doc.go. The guarantee of that wait is then given up.
+// These end a wait for a kernel lock that may be part of a deadlock; see the lock order in doc.go. None ends a wait for a lease of
+// cluster version 5, or for the outcome of a rename. The guarantee of that wait is then given up; see docs/reference/kernel-limits.md.
 const (
 	// directoryLockTimeout bounds the wait for the lock of a directory. Its holder may wait for the lookup.
 	directoryLockTimeout = 100 * time.Millisecond
-	// inodeLockTimeout bounds the fsync of syncPages, whose caller may be an unlink that holds the inode's lock.
-	inodeLockTimeout = 20 * time.Millisecond
-	// maxWatchTime bounds the delay of an open or a recall. Maintenance then repeats the watch, and the pages keep their deadline.
+	// maxWatchTime bounds the wait of a watch for the kernel's pages and size, whose locks a request that waits for the writer can hold.
+	// It also bounds the attempts at a node of cluster version 4, and the delay of a daemon's first reply.
 	maxWatchTime = time.Second
-	// maxWalkBarrierTime bounds the checks of a [walkBarrier], which can wait for a stopped shard, and each wait for them.
+	// maxWalkBarrierTime bounds each walk and rename of the supervisor for a [walkBarrier]. A waiter of the barrier may hold its locks.
 	maxWalkBarrierTime = time.Second
 	// maxEntryMoveTime bounds the wait of a repeated path walk for an [entryMove]. The holder of the rename lock can wait for a stopped shard.
 	maxEntryMoveTime = 10 * time.Second
 	// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during an allocation,
 	// and during a write through the page cache that extends the file. Either can wait for the fill.
+	// A read then fails with EINTR, but a page fault gets the padding.
 	maxLoweringTime = time.Second
+	// maxReadWaitTime bounds the wait of a drop, because a read may wait for the mount that waits for the drop.
+	// An unanswered read then fails. An answered one is taken for finished, but only if its kernel stack is unreadable.
+	maxReadWaitTime = time.Second
+)
+
+// These end such a wait before Linux 6.16. A write-back that comes too late then fails, and so does msync.
+const (
+	// inodeLockTimeout bounds the fsync of syncPages, whose caller may be an unlink that holds the inode's lock. The pages are dropped instead.
+	inodeLockTimeout = 20 * time.Millisecond
 	// maxSyncTime bounds waitForCopiedPages. The holder of the inode's lock may wait for the mount that has recalled the lease.
 	maxSyncTime = time.Second
-	// maxReadWaitTime bounds the wait of a drop, because a read may wait for the mount that waits for the drop.
-	maxReadWaitTime = time.Second
 )
 
 // These end a wait for an [erasure]. A write-back that it may have affected then fails, so no right answer depends on them.

@@ -56,10 +56,7 @@ func (handler *handler) waitForBarriers(identity client.Inode, threadID uint32) 
 	}
 	for _, barrier := range barriers {
 		if barrier.threadID == threadID && threadID != 0 {
-			select {
-			case <-barrier.released:
-			case <-handler.ctx.Done():
-			}
+			handler.waitForRelease(barrier)
 			handler.reply.fetchTime = time.Now()
 		}
 	}
@@ -67,16 +64,22 @@ func (handler *handler) waitForBarriers(identity client.Inode, threadID uint32) 
 		return
 	}
 	handler.directoryWatcher.recordWaiter(identity)
-	startTime := time.Now()
-	waitForRelease := func(timeout time.Duration) (isReleased bool) {
-		return !slices.ContainsFunc(barriers, func(barrier *walkBarrier) bool {
-			return !wait.UntilClosed(barrier.released, timeout-time.Since(startTime))
-		})
-	}
+	deadline := time.Now().Add(directoryLockTimeout)
+	isOutstanding := func(barrier *walkBarrier) bool { return !wait.UntilClosed(barrier.released, time.Until(deadline)) }
 	// may_create and may_delete check the permissions under the directory's lock. The recall's notification and the supervisor's
 	// lookup need that lock, so the wait goes on only if the caller is known not to hold it.
-	if !waitForRelease(directoryLockTimeout) && handler.excludesRenames(identity) {
-		waitForRelease(maxWalkBarrierTime)
+	if slices.ContainsFunc(barriers, isOutstanding) && handler.excludesRenames(identity) {
+		for _, barrier := range barriers {
+			handler.waitForRelease(barrier)
+		}
 	}
 	handler.reply.fetchTime = time.Now()
+}
+
+// waitForRelease ends early only if the caller is killed.
+func (handler *handler) waitForRelease(barrier *walkBarrier) {
+	select {
+	case <-barrier.released:
+	case <-handler.ctx.Done():
+	}
 }

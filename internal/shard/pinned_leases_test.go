@@ -75,47 +75,53 @@ func (client *modelClient) startWithCallback(request *metapb.Request, onResponse
 	})
 }
 
+// ownWriter stands for the watcher itself, whose writes wait for none of its acknowledgements.
+const ownWriter = volume.Region(volume.RegionCount)
+
+func (sim *simulation) checkWatchBesideWriters(watcherRegion volume.Region, writerRegions []volume.Region) {
+	t := sim.t
+	watcher, file := sim.connectWatcher(watcherRegion), sim.connectClient(east).createFile(root, "log")
+	savedCount, isStopped := uint64(0), false
+	var appendRepeatedly func(writer *modelClient)
+	appendRepeatedly = func(writer *modelClient) {
+		writer.startWithCallback(newAppend(file), func(response *metapb.Response) {
+			savedCount++
+			if size, isOpen := watcher.sizes[file]; isOpen && writer != watcher.modelClient {
+				assert.GreaterOrEqual(t, size, response.Inodes[0].Attributes.Size, "the watcher's size after a save")
+			}
+			if !isStopped {
+				appendRepeatedly(writer)
+			}
+		})
+	}
+	for _, region := range writerRegions {
+		writer := watcher.modelClient
+		if region != ownWriter {
+			writer = sim.connectClient(region)
+		}
+		for range 8 {
+			appendRepeatedly(writer)
+			sim.advanceTime(stepInterval)
+		}
+	}
+	watcher.openFiles(file)
+	sim.advanceTime(volume.LeaseTerm)
+	isStopped = true
+	sim.advanceTime(time.Second)
+	require.Equal(t, 1+savedCount, watcher.sizes[file])
+	require.Less(t, watcher.maxWatchDuration, time.Second)
+}
+
 func TestOverlappingWritesNeitherStarveNorBypassPinnedWatch(t *testing.T) {
-	// The own writer of the watcher waits for none of its acknowledgements.
-	const ownWriter = volume.Region(volume.RegionCount)
 	for watcherRegion := range volume.AllRegions.All() {
 		for _, writerRegions := range [][]volume.Region{{ownWriter}, {east}, {west}, {ownWriter, west}, {east, west, europe}} {
 			for leader := range volume.AllRegions.All() {
 				t.Run(fmt.Sprintf("watcher %d, writers %v, leader %d", watcherRegion, writerRegions, leader), func(t *testing.T) {
-					runSimulation(t, func(t *testing.T, sim *simulation) {
+					runSimulation(t, func(_ *testing.T, sim *simulation) {
 						if leader != east {
 							sim.electLeader(leader)
 						}
-						watcher, file := sim.connectWatcher(watcherRegion), sim.connectClient(east).createFile(root, "log")
-						savedCount, isStopped := uint64(0), false
-						var appendRepeatedly func(writer *modelClient)
-						appendRepeatedly = func(writer *modelClient) {
-							writer.startWithCallback(newAppend(file), func(response *metapb.Response) {
-								savedCount++
-								if size, isOpen := watcher.sizes[file]; isOpen && writer != watcher.modelClient {
-									assert.GreaterOrEqual(t, size, response.Inodes[0].Attributes.Size, "the watcher's size after a save")
-								}
-								if !isStopped {
-									appendRepeatedly(writer)
-								}
-							})
-						}
-						for _, region := range writerRegions {
-							writer := watcher.modelClient
-							if region != ownWriter {
-								writer = sim.connectClient(region)
-							}
-							for range 8 {
-								appendRepeatedly(writer)
-								sim.advanceTime(stepInterval)
-							}
-						}
-						watcher.openFiles(file)
-						sim.advanceTime(volume.LeaseTerm)
-						isStopped = true
-						sim.advanceTime(time.Second)
-						require.Equal(t, 1+savedCount, watcher.sizes[file])
-						require.Less(t, watcher.maxWatchDuration, time.Second)
+						sim.checkWatchBesideWriters(watcherRegion, writerRegions)
 					})
 				})
 			}
@@ -140,7 +146,7 @@ func (client *modelClient) createFiles(directory uint64, count int) (inodes []ui
 
 func TestHandoffRecallsFewPinnedKeys(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
-		creator := sim.connectClient(west)
+		creator := sim.connectClient(east)
 		directory := creator.makeDirectory(root, "data")
 		files, watcher := creator.createFiles(directory, 3000), sim.connectWatcher(east)
 		watcher.openFiles(files...)
