@@ -22,6 +22,9 @@ const signalPollInterval = 50 * time.Millisecond
 // The process exits and its locks are released after the reply, so the change must be decided before it.
 var errCallerKilled = errors.New("the caller was killed")
 
+// errDaemonExiting is errCallerKilled for a write(2) during the daemon's exit. Its change must not apply after its error.
+var errDaemonExiting = errors.New("the mount daemon is exiting")
+
 // killSignals is pending on every thread of a process that a signal terminates.
 const killSignals threadinfo.SignalSet = 1 << (unix.SIGKILL - 1)
 
@@ -39,6 +42,8 @@ type interruptibleCall struct {
 	threadID  uint32
 	class     fusedev.OperationClass
 	startTime time.Time
+	// exitCause cancels a READ or WRITE when the daemon exits.
+	exitCause error
 }
 
 // newInterruptibleCall needs the body of the request after header.
@@ -49,6 +54,9 @@ func newInterruptibleCall(prefix *supervisor.RequestPrefix, header *fuse.InHeade
 		class = fusedev.ClassMutation
 	}
 	call := &interruptibleCall{unique: header.Unique, opcode: header.Opcode, threadID: header.Pid, class: class, startTime: time.Now()}
+	if call.exitCause = client.ErrAbandoned; header.Opcode == fusedev.OpcodeWrite && !prefix.IsWriteBack() {
+		call.exitCause = errDaemonExiting
+	}
 	call.ctx, call.cancel = context.WithCancelCause(context.Background())
 	return call
 }
@@ -85,7 +93,7 @@ func (call *interruptibleCall) getFinalStatus(status fuse.Status) fuse.Status {
 	case isLookup && status == fuse.EIO && !threadinfo.IsFirstLookupStack(threadinfo.ReadStack(call.threadID)):
 		// Unless the kernel is in its first lookup of the name, it has an entry.
 		return fuse.Status(supervisor.ErrRevalidation)
-	case !isLookup && status == fuse.EINTR && (errors.Is(cause, client.ErrAbandoned) || errors.Is(cause, errCallerKilled)):
+	case !isLookup && status == fuse.EINTR && (errors.Is(cause, client.ErrAbandoned) || errors.Is(cause, errCallerKilled) || errors.Is(cause, errDaemonExiting)):
 		return fuse.EIO
 	default:
 		return status

@@ -9,7 +9,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/fusedev"
 	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/mount/threadinfo"
@@ -201,7 +200,7 @@ func (server *server) abandonTransfers() (hasAbandonedWrite bool) {
 	server.isExiting.Store(true)
 	for _, call := range server.getCalls() {
 		if call.opcode == fusedev.OpcodeRead || call.opcode == fusedev.OpcodeWrite {
-			call.cancel(client.ErrAbandoned)
+			call.cancel(call.exitCause)
 			hasAbandonedWrite = hasAbandonedWrite || call.opcode == fusedev.OpcodeWrite
 		}
 	}

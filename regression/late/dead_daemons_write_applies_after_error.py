@@ -3,9 +3,13 @@ After that call has failed, east reads the file.
 Expected: the failed write precedes that read, or never applies.
 Actual: the supervisor fails the call before the next daemon has fenced the session, and the write applies after the read.
 With --control east reads 8 s after the error.
+
+--terminate sends SIGTERM instead, after which the daemon itself answers the write.
 """
 
 import os
+import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,8 +24,8 @@ def check(is_control: bool) -> None:
         result = executor.submit(os.write, descriptor, b"failed\n")
         time.sleep(0.3)
         kill_time = time.monotonic()
-        cluster.inject_fault("kill", "west-0")
-        if (error := result.exception(60)) is None:
+        os.kill(cluster.get_daemon_pid("west-0"), signal.SIGTERM if "--terminate" in sys.argv else signal.SIGKILL)
+        if (error := result.exception(60)) is None and "--terminate" not in sys.argv:
             raise RuntimeError("the write succeeded")
         print(f"{time.monotonic() - kill_time:.1f} s after the kill: {error!r}")
         if is_control:
