@@ -48,6 +48,7 @@
 //   - Lock: 3, 8. Fails if: a record that was appended under a lock on another file does not follow exactly what its writer had read,
 //     also with one lock file per region in one directory.
 //   - Follow: 2, 7. Fails if: what a client has read of its own unsaved appends is no prefix of the saved log.
+//   - Failed changes. Fails if: in a workload that is linearizable, a change takes effect after its call has failed.
 //   - Errors. Fails if: a call fails with anything but EIO, or before the first fault; a node fails, panics or logs an error.
 //   - Progress: 5. Fails if: 30 s after the last fault, a call has not returned, or a client has not changed and read every workload.
 //   - Final state. Fails if: the cluster does not become healthy at the latest cluster version, two replicas of a group differ, or

@@ -76,6 +76,22 @@ func TestHalfOfARenameIsNotLinearizable(t *testing.T) {
 	require.Nil(t, findImpossibleOperation(history))
 }
 
+func TestFailedChangePrecedesLaterCallsOrNeverApplies(t *testing.T) {
+	history := []*operation{
+		{kind: kindWrite, value: 1, start: 1, end: never, failureTime: 2},
+		{kind: kindWrite, value: 2, start: 3, end: 4},
+		{kind: kindRead, value: 1, start: 5, end: 6},
+	}
+	require.Same(t, history[2], findImpossibleOperation(history))
+	history[0].failureTime = 3
+	require.Nil(t, findImpossibleOperation(history), "the writes overlap")
+	history[0].failureTime, history[2].value = 2, 2
+	require.Nil(t, findImpossibleOperation(history))
+	for _, value := range []uint32{0, 1} {
+		require.Nil(t, findImpossibleOperation([]*operation{history[0], {kind: kindRead, value: value, start: 3, end: 4}}), "value %d", value)
+	}
+}
+
 func TestEarlierBufferedWriteMustNotWin(t *testing.T) {
 	history := []*operation{
 		{kind: kindWrite, value: 1, start: 1, bufferStart: 1, bufferEnd: 2, end: 10},

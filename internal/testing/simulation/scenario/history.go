@@ -30,6 +30,8 @@ type operation struct {
 	actor      string
 	kind       operationKind
 	start, end time.Duration
+	// failureTime, unless 0, is when the call failed. Its end is then never, and it has taken effect by that time or never does.
+	failureTime time.Duration
 	// directory numbers the directory of a workload that has several, each with a history of its own.
 	directory int
 	// name and targetName are indexes of names.
@@ -55,6 +57,9 @@ func (current *operation) String() string {
 	}
 	if current.isRefused {
 		text += ", refused"
+	}
+	if current.failureTime != 0 {
+		return fmt.Sprintf("%s, from %.6f, failed at %.6f", text, current.start.Seconds(), current.failureTime.Seconds())
 	}
 	if current.end == never {
 		return fmt.Sprintf("%s, from %.6f, outcome unknown", text, current.start.Seconds())

@@ -20,7 +20,7 @@ type configuration struct {
 }
 
 type search struct {
-	// pending holds the operations that have started and not ended. used lists its elements, and unknown those that never end.
+	// pending holds the operations that have started and not ended. used lists its elements, and unknown those that need not take effect.
 	pending        [64]*operation
 	used, unknown  pendingSet
 	configurations []configuration
@@ -37,6 +37,8 @@ func findImpossibleOperation(history []*operation) *operation {
 	for _, current := range history {
 		if current.end != never {
 			ends = append(ends, event{current.end, current, true})
+		} else if current.failureTime != 0 && !current.isRead() {
+			ends = append(ends, event{current.failureTime, current, true})
 		}
 		if current.end != never || !current.isRead() {
 			starts = append(starts, event{current.start, current, false})
@@ -49,6 +51,8 @@ func findImpossibleOperation(history []*operation) *operation {
 	for _, next := range events {
 		if !next.isEnd {
 			progress.startOperation(next.operation)
+		} else if next.operation.end == never {
+			progress.failOperation(next.operation)
 		} else if progress.endOperation(next.operation); len(progress.configurations) == 0 {
 			return next.operation
 		}
@@ -62,6 +66,15 @@ func (progress *search) startOperation(started *operation) {
 	if progress.used |= 1 << index; started.end == never {
 		progress.unknown |= 1 << index
 	}
+}
+
+// failOperation keeps the configurations that never apply failed, and those that have applied it by now.
+func (progress *search) failOperation(failed *operation) {
+	bit := pendingSet(1) << slices.Index(progress.pending[:], failed)
+	unapplied := slices.DeleteFunc(slices.Clone(progress.configurations), func(current configuration) bool { return current.applied&bit != 0 })
+	progress.unknown &^= bit
+	progress.endOperation(failed)
+	progress.configurations = append(progress.configurations, unapplied...)
 }
 
 // endOperation extends each configuration, in every minimal way, until it reflects ended.

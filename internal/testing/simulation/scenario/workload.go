@@ -173,6 +173,7 @@ func (caller *actor) record(current *operation, perform func() error) error {
 		caller.run.trace("%s: start of %v", caller.workload.name, current)
 	}
 	if err := perform(); err != nil {
+		current.failureTime = virtual.GetElapsed()
 		return err
 	}
 	current.end = virtual.GetElapsed()
