@@ -133,6 +133,7 @@ Bugs:
 - [What programs saw of a failover](invisible-failover.md)
 - [A rename that had failed replaced a later save](bug-failed-rename-replaces-later-save.md)
 - [A dead daemon's change applied after its call had failed](bug-dead-daemons-change-applies-late.md)
+- [An aborted mount's rename replaced a later save](bug-aborted-mounts-change-applies-late.md)
 
 Bugs:
 

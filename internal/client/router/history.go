@@ -33,7 +33,7 @@ func (session *Session) attachPositionLocked(request *request) *metapb.Request {
 	return message
 }
 
-// recordPositionLocked takes the position of a response with STATUS_OK from the current stream of route.
+// recordPositionLocked takes the position of a response with STATUS_OK or STATUS_OUTDATED from the current stream of route.
 func (session *Session) recordPositionLocked(route *route, position *metapb.ShardPosition) {
 	route.isVerified = true
 	if latest := &session.router.shardPositions[route.shard]; position.GetIndex() > (*latest).GetIndex() {

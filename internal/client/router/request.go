@@ -38,6 +38,8 @@ type request struct {
 	// isInFlight is set while the route's current stream has a response outstanding.
 	isInFlight bool
 	wasSent    bool
+	// outdatedCount counts the responses with STATUS_OUTDATED.
+	outdatedCount int
 	// createListener is set for a create until it is resent. acceptanceIndex is that of its Acceptance, or 0.
 	createListener  CreateListener
 	acceptanceIndex uint64
@@ -162,6 +164,9 @@ func (session *Session) addRequest(request *request) error {
 	session.mu.lastRequestID++
 	message.Id = session.mu.lastRequestID
 	request.route, request.startTick = route, session.mu.tick
+	if operation != nil {
+		operation.ObservedIndex = session.getObservedIndexLocked(request)
+	}
 	request.element = route.requests.PushBack(request)
 	session.mu.requests[message.Id] = request
 	session.router.metrics.requests.Inc()
@@ -242,6 +247,10 @@ func (session *Session) matchResponseLocked(stream *stream, response *metapb.Res
 		request.isInFlight = false
 		route.recordRefusal(session.mu.tick)
 		stream.healthCheckTick = session.mu.tick
+		return nil, Reply{}
+	}
+	if response.GetStatus() == metapb.Status_STATUS_OUTDATED && request.message.GetOperation() != nil {
+		session.resendOutdatedLocked(request, response.GetPosition())
 		return nil, Reply{}
 	}
 	session.removeRequestLocked(request)

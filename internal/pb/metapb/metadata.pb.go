@@ -34,6 +34,8 @@ const (
 	Status_STATUS_INVALID Status = 3
 	// A restore has discarded Request.position.
 	Status_STATUS_HISTORY_DISCARDED Status = 4
+	// Operation.observed_index has blocked the operation. Send it again with the index of Response.position, or with none.
+	Status_STATUS_OUTDATED Status = 5
 )
 
 // Enum value maps for Status.
@@ -44,6 +46,7 @@ var (
 		2: "STATUS_FENCED",
 		3: "STATUS_INVALID",
 		4: "STATUS_HISTORY_DISCARDED",
+		5: "STATUS_OUTDATED",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":                0,
@@ -51,6 +54,7 @@ var (
 		"STATUS_FENCED":            2,
 		"STATUS_INVALID":           3,
 		"STATUS_HISTORY_DISCARDED": 4,
+		"STATUS_OUTDATED":          5,
 	}
 )
 
@@ -1307,6 +1311,9 @@ type Operation struct {
 	// For a create that a replica has accepted: the applied index of the state in which it found the name absent.
 	// Apply fails it with ECANCELED if the name may have been removed since. Cluster version 4 sets it.
 	AcceptanceIndex uint64 `protobuf:"varint,10,opt,name=acceptance_index,json=acceptanceIndex,proto3" json:"acceptance_index,omitempty"`
+	// Unless 0: an index that the shard had applied when the client sent this copy. The operation is blocked if it would remove or
+	// overwrite a file that another session may have changed since. Cluster version 5 sets it.
+	ObservedIndex uint64 `protobuf:"varint,11,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
 	// Set by the node from the stream's certificate: the only label that the operands may have, or 0 for any. Needs cluster version 4.
 	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1399,6 +1406,13 @@ func (x *Operation) GetLock() *LockOperation {
 func (x *Operation) GetAcceptanceIndex() uint64 {
 	if x != nil {
 		return x.AcceptanceIndex
+	}
+	return 0
+}
+
+func (x *Operation) GetObservedIndex() uint64 {
+	if x != nil {
+		return x.ObservedIndex
 	}
 	return 0
 }
@@ -2523,7 +2537,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\tget_usage\x18\v \x01(\v2\x13.kivo.meta.GetUsageH\x00R\bgetUsage\x12N\n" +
 	"\x13acquire_write_lease\x18\x0f \x01(\v2\x1c.kivo.meta.AcquireWriteLeaseH\x00R\x11acquireWriteLease\x12D\n" +
 	"\x0fwatch_directory\x18F \x01(\v2\x19.kivo.meta.WatchDirectoryH\x00R\x0ewatchDirectoryB\x06\n" +
-	"\x04kindJ\x04\b\x13\x10\x14\"\xc2\x02\n" +
+	"\x04kindJ\x04\b\x13\x10\x14\"\xe9\x02\n" +
 	"\tOperation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -2532,7 +2546,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\tnamespace\x18\x05 \x01(\v2\x1d.kivo.meta.NamespaceOperationH\x00R\tnamespace\x12.\n" +
 	"\x04lock\x18\x06 \x01(\v2\x18.kivo.meta.LockOperationH\x00R\x04lock\x12)\n" +
 	"\x10acceptance_index\x18\n" +
-	" \x01(\x04R\x0facceptanceIndex\x12\x16\n" +
+	" \x01(\x04R\x0facceptanceIndex\x12%\n" +
+	"\x0eobserved_index\x18\v \x01(\x04R\robservedIndex\x12\x16\n" +
 	"\x06tenant\x182 \x01(\x06R\x06tenantB\x06\n" +
 	"\x04kind\"\x8c\x01\n" +
 	"\x0fOperationResult\x128\n" +
@@ -2626,13 +2641,14 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\rextents_start\x18\x05 \x01(\x04R\fextentsStart\x12\x1f\n" +
 	"\vextents_end\x18\x06 \x01(\x04R\n" +
 	"extentsEnd\x12\x17\n" +
-	"\ais_busy\x18\a \x01(\bR\x06isBusy*t\n" +
+	"\ais_busy\x18\a \x01(\bR\x06isBusy*\x89\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_UNAVAILABLE\x10\x01\x12\x11\n" +
 	"\rSTATUS_FENCED\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_INVALID\x10\x03\x12\x1c\n" +
-	"\x18STATUS_HISTORY_DISCARDED\x10\x042H\n" +
+	"\x18STATUS_HISTORY_DISCARDED\x10\x04\x12\x13\n" +
+	"\x0fSTATUS_OUTDATED\x10\x052H\n" +
 	"\bMetadata\x12<\n" +
 	"\x06Attach\x12\x16.kivo.meta.ClientFrame\x1a\x16.kivo.meta.ServerFrame(\x010\x01B+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
 

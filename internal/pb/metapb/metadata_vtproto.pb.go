@@ -504,6 +504,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.LowWatermark = m.LowWatermark
 	r.Predecessor = m.Predecessor
 	r.AcceptanceIndex = m.AcceptanceIndex
+	r.ObservedIndex = m.ObservedIndex
 	r.Tenant = m.Tenant
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isOperation_Kind }).CloneVT()
@@ -2126,6 +2127,11 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
+	if m.ObservedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedIndex))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.AcceptanceIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptanceIndex))
 		i--
@@ -3711,6 +3717,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.AcceptanceIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptanceIndex))
+	}
+	if m.ObservedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedIndex))
 	}
 	if m.Tenant != 0 {
 		n += 10
@@ -6934,6 +6943,25 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AcceptanceIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedIndex", wireType)
+			}
+			m.ObservedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -189,6 +189,12 @@ func (s *stage) changeLinks(change posix.LinkChange) syscall.Errno {
 	case change.To != 0 && change.FileType != record.fileType():
 		return syscall.EINVAL
 	}
+	if change.To == 0 && !s.isResolving {
+		isExpected := slices.ContainsFunc(s.transaction.Entries, func(step *metapb.EntryStep) bool { return step.ExpectedInode == uint64(change.Inode) })
+		if errno := s.checkObservedIndex(record, isExpected); errno != 0 {
+			return errno
+		}
+	}
 	changeLinkCount := s.changeFileLinkCount
 	if posix.IsDirectory(record.fileType()) {
 		changeLinkCount = s.changeDirectoryLinkCount
