@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/kivane/kivo/internal/testing/simulation"
@@ -60,6 +61,8 @@ type scenario struct {
 	onLockedAppend func(holder *host)
 	// onUpload, if set, is called when a client is about to create the file of an upload.
 	onUpload func(uploader *host)
+	// onChangeStart, if set, is called when a change is added to a history.
+	onChangeStart func(change *operation)
 	// workloadFaults are injected beside the kinds that the seed picks.
 	workloadFaults []faultKind
 	// mayFail is set by the first fault. Until then, no call may return EIO.
@@ -131,7 +134,12 @@ func (run *scenario) runPhases(seed uint64) {
 		run.reportViolation("start the watcher: %v", err)
 		return
 	}
+	var lateChange sync.WaitGroup
+	if seed%lateChangePeriod == 0 {
+		lateChange.Go(func() { run.deliverFailedChange(seed) })
+	}
 	run.injectFaults()
+	lateChange.Wait()
 	run.trace("all faults have ended")
 	run.admin.process.Go(run.trustUnconfirmableDisks)
 	snapshots.stopTasks()

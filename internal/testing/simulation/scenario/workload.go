@@ -171,6 +171,9 @@ func (caller *actor) record(current *operation, perform func() error) error {
 	caller.workload.history = append(caller.workload.history, current)
 	if !current.isRead() {
 		caller.run.trace("%s: start of %v", caller.workload.name, current)
+		if onChangeStart := caller.run.onChangeStart; onChangeStart != nil {
+			onChangeStart(current)
+		}
 	}
 	if err := perform(); err != nil {
 		current.failureTime = virtual.GetElapsed()
