@@ -6,8 +6,9 @@ Partly fixed; the rest is [open](../docs/known-issues.md#lost-data).
 - Symptom: the supervisor and the daemon were killed while a `rename` was in the network, and the kernel failed the call. Another mount saved the target, and the rename then replaced it.
 - Cause: no process is left that could delay the error until the append deadline. A killed program of the Go API, and `ErrAbandoned`, are the same case.
 - Fix: from version 5, a transaction or an unbuffered Write carries the highest index that its client has seen. A change that starts after the client's death has a higher one.
-  Apply blocks the operation if it would unlink, replace or overwrite a file that another session has changed since. A live client then resends it with a later index, and a dead one cannot.
-  The blocked operation is a waiter, so most changes cannot outdate it again. The third attempt has no index, so that none starves.
+  Apply blocks the operation if it would unlink, replace, truncate or set the attributes of a file that another session has changed since. A live client then resends it with a later index, and a dead one cannot.
+  A blocked transaction is a waiter, so most changes cannot outdate it again. The third attempt has no index, so that none starves.
+- Failed attempt: unbuffered writes of data had the condition too, and became waiters. 90 writers of one file then applied one per commit, and took over 40 s (`TestLongQueueOfWritersSharesItsCommits`).
 - Tests: `late/aborted_mounts_rename_replaces_later_save`, also with `--unlink`, `--truncate` and `--publish`, and `TestObservedIndexBlocksOnlyWhatDestroysALaterChange`.
 - Cost: about 4 bytes per operation, and one or two more commits if the file has just been changed by another mount. One run of 8 s each, with two threads in each region,
   at a load average over 100:
@@ -18,10 +19,12 @@ Partly fixed; the rest is [open](../docs/known-issues.md#lost-data).
   | `rename` onto one name | 151; 0.15 s; 0.34 s | 135; 0.16 s; 0.77 s |
   | Rewrite of one file | 43; 1.42 s; 1.87 s | 42; 1.42 s; 1.80 s |
 
+  In virtual time, with 400 ms more between regions, 45 simultaneous renames onto one name take 1.8 s instead of 0.9 s. Contended truncations take as long as before.
+
 ## What stays open
 
 For up to 13.2 s, the operation can still follow a later call that has committed nothing to that file. So it replaces a file that has been opened and not yet saved
-(`late/aborted_mounts_rename_replaces_open_file`, an expected failure). Third attempts, creates, extended attributes and the batches of bulk commands have no index.
+(`late/aborted_mounts_rename_replaces_open_file`, an expected failure). Third attempts, creates, unbuffered writes of data, extended attributes and the batches of bulk commands have no index.
 
 These designs were rejected by reasoning, and not built:
 

@@ -12,7 +12,8 @@
 - Rejected: "a failed change never applies". A new leader cannot tell an appended entry from an acknowledged one, so a client without a quorum would have to block for ever.
   A later error alone is no fix either, because the outage can be longer.
 - Tests: `late/failed_rename_replaces_later_upload`, `late/failed_rename_outlives_loss_of_quorum`, `late/evicted_mounts_rename_replaces_later_save`,
-  `late/api_close_fails_rename_that_applies_later`, and `TestLeaderAppendsNoProposalAfterItsDeadline`.
+  `late/api_close_fails_rename_that_applies_later`, `TestLeaderAppendsNoProposalAfterItsDeadline`, and the simulation.
+  Without the fix, 4 of its first 300 seeds fail. That needed a new fault, which delivers a region's messages just after the error: with the other faults, none of 600 seeds failed.
 - Cost: no round trip and no log entry, but about 7 bytes in each frame and each Raft append. The first operation of a stream waits for one heartbeat.
   Measured on the prototype, with few samples on a loaded host: a cut-off change fails after 11.4 to 12.8 s instead of 8.4 to 10 s, and a cut-off `Client.Close`
   with a change in flight takes 11.6 s instead of 1 s.

@@ -1311,8 +1311,8 @@ type Operation struct {
 	// For a create that a replica has accepted: the applied index of the state in which it found the name absent.
 	// Apply fails it with ECANCELED if the name may have been removed since. Cluster version 4 sets it.
 	AcceptanceIndex uint64 `protobuf:"varint,10,opt,name=acceptance_index,json=acceptanceIndex,proto3" json:"acceptance_index,omitempty"`
-	// Unless 0: an index that the shard had applied when the client sent this copy. The operation is blocked if it would remove or
-	// overwrite a file that another session may have changed since. Cluster version 5 sets it.
+	// Unless 0: an index that the shard had applied when the client sent this copy. The operation is blocked if it would remove, truncate
+	// or set the attributes of a file that another session may have changed since. Cluster version 5 sets it.
 	ObservedIndex uint64 `protobuf:"varint,11,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
 	// Set by the node from the stream's certificate: the only label that the operands may have, or 0 for any. Needs cluster version 4.
 	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`

@@ -25,7 +25,8 @@
 //     all connections, half or those of one service.
 //   - Nodes: Kill, power loss with none or half of the unsynced blocks, power loss of all three, graceful stop, empty disk, slow disk,
 //     replacement by a fourth node, handoffs.
-//   - Clients: Crash, close, and a session that expires while its append under a lock is in flight.
+//   - Clients: Crash, close, and a session that expires while its append under a lock is in flight. One seed in five also holds a
+//     region's messages from the start of a change until just after its failure.
 //   - Any process: Pause; a goroutine that stalls for seconds before it starts or takes a mutex.
 //
 // Workload or check (promises):

@@ -45,7 +45,7 @@ func TestObservedIndexBlocksOnlyWhatDestroysALaterChange(t *testing.T) {
 			result := applyWithIndex(attributes.Version - 1)
 			if !test.isUnblocked {
 				require.Nil(t, result)
-				require.NotEmpty(t, namespace.GetWaiter(f.GetStore(0), writer, 10).GetClaims())
+				require.Equal(t, test.operation.GetWrite() == nil, namespace.GetWaiter(f.GetStore(0), writer, 10) != nil)
 				result = applyWithIndex(attributes.Version)
 			}
 			f.requireErrno(0, result)
