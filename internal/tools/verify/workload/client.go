@@ -55,10 +55,10 @@ func (c *client) runStep(step func(*client)) {
 }
 
 // call runs and records one operation. During the audit it repeats a failed operation, so that the other checks get a result.
-// The availability check reports each such failure.
+// The availability check reports each such failure. A refused read is not repeated, because it may be permanent.
 func (c *client) call(operation history.Operation, run func(*history.Result) error) *history.Operation {
 	for {
-		if recorded := c.callOnce(operation, run); recorded.IsCompleted() || !c.IsAudit || c.ctx.Err() != nil {
+		if recorded := c.callOnce(operation, run); recorded.IsCompleted() || !c.IsAudit || c.ctx.Err() != nil || recorded.IsRefusedRead() {
 			return recorded
 		}
 	}
