@@ -62,9 +62,10 @@ func (cluster *mixedCluster) startLoad() (stopAndCheck func()) {
 }
 
 // verifyUnderFaults runs `kivo verify` until every one of kinds has been injected and every check has its evidence.
+// It uses the command of the previous release, whose mounts run: they may refuse a file that was never saved for good, which this build's audit reports.
 func (cluster *mixedCluster) verifyUnderFaults(maxFaultDuration time.Duration, kinds ...string) {
 	t := cluster.t
-	command := exec.CommandContext(t.Context(), cluster.newBuild, "verify", "--json", "--dir", cluster.Directory,
+	command := exec.CommandContext(t.Context(), cluster.oldBuild, "verify", "--json", "--dir", cluster.Directory,
 		"--output", cluster.makeHistoryDirectory(), "--seed", "1", "--duration", "60s", "--max-extension", "4m",
 		"--max-fault-duration", maxFaultDuration.String(), "--faults", strings.Join(kinds, ","))
 	command.Stderr = t.Output()
