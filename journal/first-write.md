@@ -43,6 +43,9 @@ Each has a script in `regression/expected_failures.txt`. The closures below were
 | | Unlink the incomplete file | Its write has succeeded, so an absent name gives the first row's bug to every program that ignores `close` |
 | `racing_writer_fails_after_short_partition`: another region creates the name during a partition of over 3 s | Move the descriptor to the other file | The kernel and `fstat` keep the first inode number. That [lost data before](bug-buffered-creates.md). The error now comes from the write itself, which was called without a quorum |
 
+An independent test of the change found a third case, `directory_move_outlasts_read_refusal`: the copy after a directory's refused rename can take over 20 s to reach the file.
+Not tried yet: refusing the file without a time limit only to the thread whose rename was refused. The change stays, since a mount that disagrees with all others for good was worse.
+
 A loop of refused renames keeps its file unreadable on that mount, because each may be followed by a copy.
 
 ## Replaced scripts
