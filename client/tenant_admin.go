@@ -31,6 +31,14 @@ type Quota struct {
 	Size, FileCount uint64
 }
 
+// QuotaChange has the limits that ChangeQuota sets. A nil one stays, and 0 is no limit.
+type QuotaChange struct{ Size, FileCount *uint64 }
+
+// Apply returns quota after the change.
+func (change QuotaChange) Apply(quota Quota) Quota {
+	return Quota{Size: *cmp.Or(change.Size, &quota.Size), FileCount: *cmp.Or(change.FileCount, &quota.FileCount)}
+}
+
 // Tenant is a tree with its own usage, quota and certificates. The methods that manage tenants need an admin certificate.
 type Tenant struct {
 	Name string
@@ -119,7 +127,7 @@ func (client *Client) FindTenantByRoot(ctx context.Context, directory Inode) (Te
 }
 
 // CreateTenant makes the directory at path a tenant, and returns once every inode below it belongs to that. The tree stays in use.
-// A tenant with the same name and directory is kept, with its quota if quota is zero. If ctx ends first, the cluster goes on.
+// A tenant with the same name and directory is kept, with each limit that is 0 in quota. If ctx ends first, the cluster goes on.
 func (client *Client) CreateTenant(ctx context.Context, name, path string, quota Quota) (Tenant, error) {
 	if err := volume.CheckTenantName(name); err != nil {
 		return Tenant{}, refusalError{syscall.EINVAL, err}
@@ -139,15 +147,31 @@ func (client *Client) CreateTenant(ctx context.Context, name, path string, quota
 		return Tenant{}, cmp.Or(err, error(syscall.EIO))
 	}
 	created := decodeTenant(records[index])
-	if quota != (Quota{}) && quota != created.Quota {
-		return client.SetQuota(ctx, created, quota)
+	var limits QuotaChange
+	if quota.Size != 0 {
+		limits.Size = &quota.Size
+	}
+	if quota.FileCount != 0 {
+		limits.FileCount = &quota.FileCount
+	}
+	if limits.Apply(created.Quota) != created.Quota {
+		return client.ChangeQuota(ctx, created, limits)
 	}
 	return client.waitForTenant(ctx, created)
 }
 
 // SetQuota replaces the quota of tenant, and returns once every shard enforces it. A limit may be below the usage.
 func (client *Client) SetQuota(ctx context.Context, tenant Tenant, quota Quota) (Tenant, error) {
-	change := &controlpb.AccessChange{Kind: &controlpb.AccessChange_SetQuota{SetQuota: &controlpb.TenantRecord{Id: tenant.ID, Quota: quota.encode()}}}
+	return client.ChangeQuota(ctx, tenant, QuotaChange{Size: &quota.Size, FileCount: &quota.FileCount})
+}
+
+// ChangeQuota is SetQuota for the limits in limits. It keeps the others, also if another call changes them meanwhile.
+func (client *Client) ChangeQuota(ctx context.Context, tenant Tenant, limits QuotaChange) (Tenant, error) {
+	// A log of version 4 sets both limits.
+	requested := &controlpb.TenantRecord{Id: tenant.ID, Quota: limits.Apply(tenant.Quota).encode()}
+	change := &controlpb.AccessChange{
+		Kind: &controlpb.AccessChange_SetQuota{SetQuota: requested}, KeepsByteLimit: limits.Size == nil, KeepsInodeLimit: limits.FileCount == nil,
+	}
 	if _, err := callAccessAdmin(ctx, client, change, controlpb.AccessAdminClient.ChangeAccess); err != nil {
 		return Tenant{}, err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/internal/client/metareader"
+	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -60,24 +62,41 @@ func (inodes *InodeClient) GetTenantUsage(ctx context.Context, inode Inode) (*Te
 	return usage, nil
 }
 
-// AdmitAppend is for a caller that acknowledges parts of an append of size bytes before it passes them on. It fails with EDQUOT
-// if they exceed the file's quota. Otherwise no quota refuses the next write of the file.
+// AdmitAppend is for a caller that acknowledges parts of an append of size bytes, at most 4 MiB, before it passes them on.
+// It fails with EDQUOT if they exceed the file's quota, and with EFBIG. Otherwise no quota refuses the next write of the file.
 func (handle *Handle) AdmitAppend(ctx context.Context, size uint64) error {
-	inodes, inode := handle.inodes, handle.descriptor.ID()
-	if view, isCached := inodes.cache.GetInode(inode); !handle.descriptor.HasAllowance(size) && (!isCached || view.Attributes.GetTenant() != 0) {
-		if err := inodes.writes.SyncInode(ctx, inode); err != nil {
-			return convertError(err)
-		}
-		usage, err := inodes.GetTenantUsage(ctx, Inode(inode))
-		if err != nil {
-			return err
-		}
-		if usage != nil && usage.Quota.Size != 0 && usage.UsedSize+size > usage.Quota.Size {
-			return syscall.EDQUOT
-		}
+	if err := handle.checkChange(0, 0); err != nil || size > writebuffer.MaxChangeSize {
+		return cmp.Or(err, error(syscall.EINVAL))
 	}
-	handle.descriptor.AdmitNextWrite()
-	return nil
+	if isAdmitted, err := handle.descriptor.AdmitAppend(ctx, size); isAdmitted || err != nil {
+		return convertError(err)
+	}
+	inodes, inode := handle.inodes, handle.descriptor.ID()
+	if err := inodes.writes.SyncInode(ctx, inode); err != nil {
+		return convertError(err)
+	}
+	attributes, err := inodes.GetAttributes(ctx, Inode(inode))
+	if err != nil || attributes.Size+size > volume.MaxFileSize {
+		return cmp.Or(err, error(syscall.EFBIG))
+	}
+	if inodes.router.GetClusterVersion().HasSizeReservations() {
+		err = convertError(handle.descriptor.ReserveAppend(ctx, uint32(size)))
+	} else {
+		err = inodes.checkTenantUsage(ctx, Inode(inode), size)
+	}
+	if err == nil {
+		handle.descriptor.AdmitNextWrite()
+	}
+	return err
+}
+
+// checkTenantUsage fails with EDQUOT if the committed usage of the tenant of inode leaves no room for size bytes.
+func (inodes *InodeClient) checkTenantUsage(ctx context.Context, inode Inode, size uint64) error {
+	usage, err := inodes.GetTenantUsage(ctx, inode)
+	if usage != nil && usage.Quota.Size != 0 && usage.UsedSize+size > usage.Quota.Size {
+		return syscall.EDQUOT
+	}
+	return err
 }
 
 // findLabel returns the label that inode was last seen to have, or 0.

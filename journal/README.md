@@ -360,6 +360,12 @@ Bugs:
 - [Building snapshots](snapshot-implementation.md)
 - [Backups](backups.md)
 - [Tenants and quotas](tenants.md)
+- [An overwrite in a full tenant emptied the file](bug-overwrite-in-full-tenant.md)
+- [Large appends exceeded a quota several times over](bug-large-appends-exceed-quota.md)
+- [Space that another shard had freed was refused](bug-freed-quota-is-refused.md)
+- [An append past 1 PiB was lost, and failed unrelated locks](bug-append-past-size-limit.md)
+- [Concurrent `kivo quota set` commands dropped a limit](bug-concurrent-quota-set.md)
+- [Listings and backups failed with thousands of tenants](bug-tenant-listing-is-quadratic.md)
 
 ## Kubernetes, copy commands and the Go API
 

@@ -43,13 +43,6 @@ func (flag *limitFlag) Set(text string) error {
 	return err
 }
 
-// apply leaves limit unchanged if the flag is absent.
-func (flag *limitFlag) apply(limit *uint64) {
-	if flag.value != nil {
-		*limit = *flag.value
-	}
-}
-
 func parseSizeLimit(text string) (uint64, error) {
 	var size config.ByteSize
 	err := size.Set(text)
@@ -82,10 +75,8 @@ SIZE bounds the sum of the files' sizes, holes included. Calls that would exceed
 	set.Flags().Var(size, "size", "largest total `SIZE`, such as 50GiB, or "+noLimit)
 	set.Flags().Var(files, "files", "largest number `N` of files, directories and links, or "+noLimit)
 	setTenantAction(global, set, func(ctx context.Context, admin *client.Client, arguments []string) ([]client.Tenant, error) {
-		tenant, err := setQuota(ctx, admin, strings.TrimPrefix(arguments[0], transfer.VolumePrefix), func(quota *client.Quota) {
-			size.apply(&quota.Size)
-			files.apply(&quota.FileCount)
-		})
+		limits := client.QuotaChange{Size: size.value, FileCount: files.value}
+		tenant, err := setQuota(ctx, admin, strings.TrimPrefix(arguments[0], transfer.VolumePrefix), limits)
 		return []client.Tenant{tenant}, err
 	})
 	command := &cobra.Command{Use: "quota", Short: "Limit and show the usage of trees", Example: "  kivo quota set /sites/blog --size 50GiB\n  kivo quota list"}
@@ -93,7 +84,7 @@ SIZE bounds the sum of the files' sizes, holes included. Calls that would exceed
 	return command
 }
 
-func setQuota(ctx context.Context, admin *client.Client, directoryPath string, edit func(*client.Quota)) (client.Tenant, error) {
+func setQuota(ctx context.Context, admin *client.Client, directoryPath string, limits client.QuotaChange) (client.Tenant, error) {
 	root, err := admin.Resolve(ctx, directoryPath)
 	if err != nil {
 		return client.Tenant{}, err
@@ -102,14 +93,15 @@ func setQuota(ctx context.Context, admin *client.Client, directoryPath string, e
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return tenant, err
 	}
-	if edit(&tenant.Quota); err == nil && tenant.Failure == "" {
-		return admin.SetQuota(ctx, tenant, tenant.Quota)
+	if err == nil && tenant.Failure == "" {
+		return admin.ChangeQuota(ctx, tenant, limits)
 	}
 	name := deriveTenantName(directoryPath)
-	if _, err := admin.FindTenant(ctx, name); err == nil || name == "" {
+	// A concurrent command may have created the tenant since.
+	if named, err := admin.FindTenant(ctx, name); err == nil && named.Root != root.Inode || name == "" {
 		name = strings.TrimPrefix(fmt.Sprintf("%s-%x", name, root.Inode), "-")
 	}
-	return createTenantAndAwaitLeases(ctx, admin, name, directoryPath, tenant.Quota)
+	return createTenantAndAwaitLeases(ctx, admin, name, directoryPath, limits.Apply(tenant.Quota))
 }
 
 var nameSeparatorPattern = regexp.MustCompile(`[^A-Za-z0-9._]+`)

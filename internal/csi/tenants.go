@@ -43,10 +43,11 @@ func (service *controllerService) ensureTenant(ctx context.Context, connection *
 		// The hash tells apart the volumes of one name in different parents.
 		tenant.Name = fmt.Sprintf("%.100s-%.8s", path.Base(volume.VolumeId), hashName(volume.VolumeId))
 	}
+	var quota client.Quota
 	if enforcesSize && tenant.Quota.Size == 0 {
-		tenant.Quota.Size = uint64(volume.CapacityBytes)
+		quota.Size = uint64(volume.CapacityBytes)
 	}
-	if _, err = connection.CreateTenant(ctx, tenant.Name, volume.VolumeId, tenant.Quota); errors.Is(err, syscall.EINVAL) {
+	if _, err = connection.CreateTenant(ctx, tenant.Name, volume.VolumeId, quota); errors.Is(err, syscall.EINVAL) {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return err
@@ -87,8 +88,7 @@ func (service *controllerService) ControllerExpandVolume(
 		}
 		tenant, _, err := service.findTenant(ctx, connection, id)
 		if err == nil && tenant.Quota.Size != 0 {
-			tenant.Quota.Size = max(tenant.Quota.Size, uint64(size))
-			_, err = connection.SetQuota(ctx, tenant, tenant.Quota)
+			_, err = connection.ChangeQuota(ctx, tenant, client.QuotaChange{Size: new(max(tenant.Quota.Size, uint64(size)))})
 		}
 		if err != nil {
 			return err

@@ -58,7 +58,7 @@ func (replica *Replica) getWriteAllowance(current *call) *metapb.WriteAllowance 
 	if inode == 0 || replica.isForeign(current, volume.InodeID(inode)) {
 		return nil
 	}
-	return replica.state.Tenants.GetWriteAllowance(replica.store, volume.InodeID(inode))
+	return replica.state.Tenants.GetWriteAllowance(replica.store, current.attachment.connection.GetSession(), volume.InodeID(inode))
 }
 
 // recallOutdatedAllowances recalls the write leases whose allowances stem from a higher limit than that of entry, or from none.

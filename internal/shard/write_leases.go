@@ -88,6 +88,8 @@ func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode meta
 			now := replica.now
 			granted.Holder.Renew(replica.regionLease.getEnd(now), now)
 			message := &metapb.WriteLease{Id: granted.ID, Token: granted.Token, Allowance: replica.getWriteAllowance(current)}
+			attributes, _ := namespace.GetAttributes(replica.store, key.Inode)
+			message.IsNearSizeLimit = volume.IsNearSizeLimit(attributes.GetSize())
 			isForLock := asked != nil && asked.LockKind != nil
 			if isForLock {
 				replica.coverLocks(granted, asked, now)

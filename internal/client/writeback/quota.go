@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"context"
 	"errors"
 	"sync"
 
@@ -12,7 +13,7 @@ import (
 // A shard cannot refuse a buffered change without losing it. So the growth of a file with a quota is buffered only within the
 // allowance that the shard has last reported. Beyond that the call waits for its commit, and returns EDQUOT if it does not fit.
 
-var errOverAllowance = errors.New("the change exceeds the write allowance of its tenant")
+var errMayBeRefused = errors.New("the change cannot be buffered, because a quota or the limit of a file's size may refuse it")
 
 type accountKey struct {
 	tenant uint64
@@ -35,10 +36,11 @@ type fileQuota struct {
 	leaseAllowance *metapb.WriteAllowance
 	// size is the file's size once its commits have finished, unless other clients append.
 	size uint64
-	// isKnown is set by the first change, whose lease tells whether there is a quota.
-	isKnown bool
-	// isAdmitted lets the next write be buffered whatever the allowance; see Descriptor.AdmitNextWrite.
+	// reservedSize is a lower bound on the size that the shard keeps charged for an overwrite. Growth up to it needs no allowance.
+	reservedSize uint64
+	// isAdmitted lets the next write be buffered whatever the allowance. admission is what it holds of that until then.
 	isAdmitted bool
+	admission  quotaCharge
 }
 
 // quotaCharge is the growth that a commit holds.
@@ -75,16 +77,29 @@ func (file *File) updateQuotaLocked(allowance *metapb.WriteAllowance, isFromRepl
 	}
 }
 
-// reserveGrowthLocked returns what the commit of requested must hold, or errOverAllowance if requested cannot be buffered.
+// observeLeaseLocked records what the grant of lease has reported.
+func (file *File) observeLeaseLocked(lease *writelease.Lease) {
+	file.isNearSizeLimit = file.isNearSizeLimit || lease.IsNearSizeLimit()
+	if allowance := lease.GetAllowance(); allowance != file.quota.leaseAllowance {
+		file.quota.leaseAllowance, file.quota.reservedSize = allowance, 0
+		file.updateQuotaLocked(allowance, false)
+	}
+}
+
+// reserveGrowthLocked returns what the commit of requested must hold, or errMayBeRefused if requested cannot be buffered.
 func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease) (quotaCharge, error) {
 	quota := &file.quota
 	isAdmitted := quota.isAdmitted && requested.size > 0
-	quota.isKnown, quota.isAdmitted = true, quota.isAdmitted && !isAdmitted
-	if allowance := lease.GetAllowance(); allowance != quota.leaseAllowance {
-		quota.leaseAllowance = allowance
-		file.updateQuotaLocked(allowance, false)
+	if isAdmitted {
+		// The write takes its own charge first, so that no other file gets the allowance in between.
+		defer file.endAdmissionLocked()
 	}
-	if quota.account == nil || requested.isStore {
+	file.observeLeaseLocked(lease)
+	if file.isNearSizeLimit = file.isNearSizeLimit || volume.IsNearSizeLimit(requested.end); file.isNearSizeLimit &&
+		requested.mode == writelease.ModeAppend && !requested.isAtomic {
+		return quotaCharge{}, errMayBeRefused
+	}
+	if quota.account == nil || requested.isStore || requested.isAllocation {
 		return quotaCharge{}, nil
 	}
 	size := max(quota.size, requested.end)
@@ -93,11 +108,18 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 	} else if requested.isTruncation {
 		size = requested.end
 	}
-	charge := quotaCharge{quota.account, size - min(size, quota.size)}
+	// The shard ends a reservation once the file has reached its size.
+	if quota.size >= quota.reservedSize {
+		quota.reservedSize = 0
+	}
+	if requested.reservesSize && file.getFirstLocked() == nil {
+		quota.reservedSize = max(quota.reservedSize, quota.size)
+	}
+	charge := quotaCharge{quota.account, size - min(size, max(quota.size, quota.reservedSize))}
 	file.table.quotas.mu.Lock()
 	defer file.table.quotas.mu.Unlock()
 	if charge.size > 0 && !requested.isAtomic && !isAdmitted && charge.account.pendingSize+charge.size > charge.account.allowance {
-		return quotaCharge{}, errOverAllowance
+		return quotaCharge{}, errMayBeRefused
 	}
 	// An atomic change may fail, so only its reply raises the size.
 	if charge.account.pendingSize += charge.size; !requested.isAtomic || size < quota.size {
@@ -106,18 +128,47 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 	return charge, nil
 }
 
-// HasAllowance reports whether the file is known to have no quota, or an allowance for size more bytes.
-func (descriptor *Descriptor) HasAllowance(size uint64) bool {
+// AdmitAppend prepares an append of size bytes that its caller acknowledges in parts. If it fits the allowance, it holds that
+// much, so that no quota refuses the file's next write. Otherwise the caller must check it.
+func (descriptor *Descriptor) AdmitAppend(ctx context.Context, size uint64) (isAdmitted bool, _ error) {
 	file := descriptor.file
+	lease, err := file.table.config.Leases.Acquire(ctx, file.id, writelease.ModeAppend)
+	if err != nil {
+		return false, err
+	}
+	defer lease.Release()
+	// A write that waits for its commit is subject to the quota.
+	isSpaceShort := file.table.IsSpaceShort()
 	file.mu.Lock()
 	defer file.mu.Unlock()
+	file.endAdmissionLocked()
+	file.observeLeaseLocked(lease)
 	account := file.quota.account
-	if account == nil {
-		return file.quota.isKnown
+	if file.isNearSizeLimit || account == nil {
+		return !file.isNearSizeLimit, nil
 	}
 	file.table.quotas.mu.Lock()
 	defer file.table.quotas.mu.Unlock()
-	return account.pendingSize+size <= account.allowance
+	if isSpaceShort || account.pendingSize+size > account.allowance {
+		return false, nil
+	}
+	account.pendingSize += size
+	file.quota.isAdmitted, file.quota.admission = true, quotaCharge{account, size}
+	return true, nil
+}
+
+func (file *File) endAdmissionLocked() {
+	file.quota.isAdmitted = false
+	file.table.releaseCharge(&file.quota.admission)
+}
+
+// AnnounceSize precedes a truncation of inode to size that bypasses the table. The caller calls finish afterwards.
+func (table *Table) AnnounceSize(inode volume.InodeID, size uint64) (finish func()) {
+	file := table.acquireFile(inode)
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	file.isNearSizeLimit = file.isNearSizeLimit || volume.IsNearSizeLimit(size)
+	return func() { table.releaseFile(file) }
 }
 
 // AdmitNextWrite keeps a quota from refusing the file's next write, whose caller may already take a part of it as written.
@@ -133,15 +184,16 @@ func (table *Table) holdCharge(owner *commit, charge quotaCharge) {
 		return
 	}
 	if owner.charge.account != charge.account {
-		table.releaseCharge(owner)
+		table.releaseCharge(&owner.charge)
 	}
 	owner.charge = quotaCharge{charge.account, owner.charge.size + charge.size}
 }
 
-func (table *Table) releaseCharge(owner *commit) {
-	if charge := owner.charge; charge.account != nil {
+func (table *Table) releaseCharge(charge *quotaCharge) {
+	if charge.account != nil {
 		table.quotas.mu.Lock()
 		defer table.quotas.mu.Unlock()
-		charge.account.pendingSize, owner.charge = charge.account.pendingSize-charge.size, quotaCharge{}
+		charge.account.pendingSize -= charge.size
+		*charge = quotaCharge{}
 	}
 }

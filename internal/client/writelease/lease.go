@@ -49,6 +49,9 @@ func (lease *Lease) Token() uint64 { return lease.grant.GetToken() }
 // GetAllowance returns nil unless the file had a quota at the grant.
 func (lease *Lease) GetAllowance() *metapb.WriteAllowance { return lease.grant.GetAllowance() }
 
+// IsNearSizeLimit reports whether volume.IsNearSizeLimit held for the file at the grant.
+func (lease *Lease) IsNearSizeLimit() bool { return lease.grant.GetIsNearSizeLimit() }
+
 // IsFirst reports whether the file was created under the lease, and so has had no earlier one.
 func (lease *Lease) IsFirst() bool { return lease.isFirst }
 

@@ -30,7 +30,7 @@ func Apply(
 	case change.GetDeleteTenant() != 0:
 		deleteTenant(next, change.GetDeleteTenant())
 	case change.GetSetQuota() != nil:
-		err = setQuota(next, change.GetSetQuota())
+		err = setQuota(next, change, version)
 	default:
 		applyTransition(next, change.GetTransition(), lastSnapshot)
 	}

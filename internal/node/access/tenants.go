@@ -70,13 +70,22 @@ func deleteTenant(registry *controlpb.AccessRegistry, id uint64) {
 	}
 }
 
-func setQuota(registry *controlpb.AccessRegistry, requested *controlpb.TenantRecord) error {
-	record := FindTenant(registry, requested.GetId())
+func setQuota(registry *controlpb.AccessRegistry, change *controlpb.AccessChange, version volume.ClusterVersion) error {
+	record := FindTenant(registry, change.GetSetQuota().GetId())
 	if record == nil || record.State > Active {
 		return errors.New("the tenant does not exist")
 	}
-	record.Quota = requested.Quota
-	return checkQuota(record.Quota)
+	quota := change.GetSetQuota().GetQuota().CloneVT()
+	if quota != nil && version.HasPartialQuotaChanges() {
+		if change.KeepsByteLimit {
+			quota.ByteLimit = record.Quota.GetByteLimit()
+		}
+		if change.KeepsInodeLimit {
+			quota.InodeLimit = record.Quota.GetInodeLimit()
+		}
+	}
+	record.Quota = quota
+	return checkQuota(quota)
 }
 
 // applyTransition never returns a tenant to an earlier state.

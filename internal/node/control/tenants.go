@@ -27,8 +27,6 @@ const (
 	tenantRoundInterval = 250 * time.Millisecond
 	// tenantRoundTimeout covers several commands that each wait for a lease to expire.
 	tenantRoundTimeout = 5 * shardAttemptTimeout
-	// maxPathLookupCount bounds the paths that one listing resolves at a time.
-	maxPathLookupCount = 16
 )
 
 // tenantLog implements tenancy.ControlLog.
@@ -121,15 +119,13 @@ func (service *Service) addTenantDetails(ctx context.Context, registry *controlp
 	records := map[uint64]*controlpb.TenantRecord{}
 	appliedCounts := map[uint64]int{}
 	var mu sync.Mutex
-	var paths, listings errgroup.Group
-	paths.SetLimit(maxPathLookupCount)
+	var listings errgroup.Group
+	var roots []volume.InodeID
+	var details []*controlpb.TenantDetails
 	for _, record := range registry.Tenants {
 		if id == 0 || record.Id == id {
 			records[record.Id], record.Details = record, &controlpb.TenantDetails{}
-			paths.Go(func() error {
-				record.Details.Path = []byte(service.config.Tenants.GetPath(ctx, volume.InodeID(record.Root)))
-				return nil
-			})
+			roots, details = append(roots, volume.InodeID(record.Root)), append(details, record.Details)
 		}
 	}
 	shardCount := len(service.config.ClusterMap.Get().GetShards())
@@ -152,7 +148,11 @@ func (service *Service) addTenantDetails(ctx context.Context, registry *controlp
 			return err
 		})
 	}
-	if err := errors.Join(paths.Wait(), listings.Wait()); err != nil {
+	for index, path := range service.config.Tenants.GetPaths(ctx, roots) {
+		details[index].Path = []byte(path)
+	}
+	// The paths are incomplete if ctx has ended.
+	if err := errors.Join(listings.Wait(), ctx.Err()); err != nil {
 		return nil, convertError(fmt.Errorf("read the usage: %w", err))
 	}
 	return registry, nil

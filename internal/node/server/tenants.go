@@ -25,8 +25,8 @@ func (shards tenantShards) ListTenantRows(ctx context.Context, id volume.ShardID
 	return shards.node.shards.ListTenantRows(ctx, id, afterIndex)
 }
 
-func (shards tenantShards) GetPath(ctx context.Context, inode volume.InodeID) string {
-	return shards.node.shards.GetPath(ctx, inode)
+func (shards tenantShards) GetPaths(ctx context.Context, inodes []volume.InodeID) []string {
+	return shards.node.shards.GetPaths(ctx, inodes)
 }
 
 // mayReadChunk reports whether the tenant that calls with ctx has shown a ticket for chunk.

@@ -131,7 +131,7 @@ func (c *Coordinator) describeConflict(ctx context.Context, registry *controlpb.
 	if failed.conflict.IsRootMissing {
 		return "its directory has been removed"
 	}
-	path := c.shards.GetPath(ctx, volume.InodeID(failed.conflict.ConflictingInode))
+	path := c.shards.GetPaths(ctx, []volume.InodeID{volume.InodeID(failed.conflict.ConflictingInode)})[0]
 	return fmt.Sprintf("%q belongs to tenant %q: tenants cannot nest, or share a file by a hard link",
 		path, access.FindTenant(registry, failed.conflict.ConflictingTenant).GetName())
 }

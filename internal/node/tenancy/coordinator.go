@@ -25,8 +25,8 @@ type Shards interface {
 	ExecuteTenantCommand(ctx context.Context, shard volume.ShardID, command *metapb.TenantCommand) (*metapb.TenantResult, error)
 	// ListTenantRows returns the rows that have changed after the log index afterIndex, in a replica that may lag.
 	ListTenantRows(ctx context.Context, shard volume.ShardID, afterIndex uint64) ([]*metapb.TenantRow, error)
-	// GetPath returns a path of inode for a report.
-	GetPath(ctx context.Context, inode volume.InodeID) string
+	// GetPaths returns a path of each of inodes, for a report.
+	GetPaths(ctx context.Context, inodes []volume.InodeID) []string
 }
 
 // ControlLog is the leader's access to its log.

@@ -30,8 +30,10 @@
 //
 // Overshoot. A mount buffers growth only within an allowance for each shard: the least of the shard's unused share, 128 MiB, and 1/32
 // of the limit but at least 1 MiB. So the usage exceeds --size by at most one allowance for each mount and shard that are writing,
-// during a fault too. One writer in one directory stops at the limit exactly. An append of over 1 MiB is admitted whole, so for that
-// the bound is at least its size, up to 4 MiB. --files is exceeded by at most the creates in flight.
+// during a fault too. One writer in one directory stops at the limit exactly. --files is exceeded by at most the creates in flight.
+//
+// Reservations. A descriptor's truncation to 0 leaves the file charged with its previous size until the descriptor's release. An append
+// that the kernel splits, and that exceeds the allowance, is charged before its first part returns. A session's end frees both.
 //
 // After kivo quota set has set or lowered --size, each mount can still use its previous allowance, which is 128 MiB for a tenant
 // without a limit. Outside tenants there is no allowance. So a command that creates a tenant waits 3 s, until no mount can buffer
@@ -44,5 +46,5 @@
 //
 // Latency. A save within the allowance takes no extra trip. A larger one waits for one commit per allowance, and near the limit each
 // write waits for its own. A shard that has used its share waits about half a second for a larger one, or until the control log has a
-// leader.
+// leader. So does a refusal that depends on other shards or on reservations: it needs a maximum that was computed after the request.
 package tenancy

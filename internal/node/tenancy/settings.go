@@ -15,6 +15,8 @@ type settingsChange struct {
 	view   *tenantView
 	// byteTargets and inodeTargets are indexed by shard.
 	byteTargets, inodeTargets []*metapb.QuotaShare
+	// observedRows is view.rows when the targets were computed.
+	observedRows []*metapb.TenantRow
 }
 
 func (view *tenantView) listQuotas() (bytes, inodes []shardQuota) {
@@ -41,7 +43,7 @@ func planSettings(record *controlpb.TenantRecord, view *tenantView) *settingsCha
 	if !isOutdated && !isDivisionDue(quota.GetByteLimit(), bytes) && !isDivisionDue(quota.GetInodeLimit(), inodes) {
 		return nil
 	}
-	return &settingsChange{record, view, divideLimit(quota.GetByteLimit(), bytes), divideLimit(quota.GetInodeLimit(), inodes)}
+	return &settingsChange{record, view, divideLimit(quota.GetByteLimit(), bytes), divideLimit(quota.GetInodeLimit(), inodes), slices.Clone(view.rows)}
 }
 
 // updateSettings gives the shards the state and the quota of each tenant. It lowers ceilings in one step and raises others in the next.
@@ -91,6 +93,7 @@ func (change *settingsChange) addSettings(
 		record, current := change.record, row.GetSettings()
 		next := &metapb.TenantSettings{
 			Id: record.Id, Root: record.Root, IsActive: record.State == access.Active, Bytes: byteShares[shard], Inodes: inodeShares[shard],
+			ObservedIndex: change.observedRows[shard].GetIndex(),
 		}
 		isNeeded := isRestricting(next.Bytes, current.GetBytes()) || isRestricting(next.Inodes, current.GetInodes())
 		if !isFirstStep {

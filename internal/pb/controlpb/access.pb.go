@@ -472,9 +472,12 @@ type AccessChange struct {
 	//	*AccessChange_DeleteTenant
 	//	*AccessChange_SetQuota
 	//	*AccessChange_Transition
-	Kind          isAccessChange_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isAccessChange_Kind `protobuf_oneof:"kind"`
+	// set_quota leaves that limit unchanged. Ignored before cluster version 5.
+	KeepsByteLimit  bool `protobuf:"varint,20,opt,name=keeps_byte_limit,json=keepsByteLimit,proto3" json:"keeps_byte_limit,omitempty"`
+	KeepsInodeLimit bool `protobuf:"varint,21,opt,name=keeps_inode_limit,json=keepsInodeLimit,proto3" json:"keeps_inode_limit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AccessChange) Reset() {
@@ -557,6 +560,20 @@ func (x *AccessChange) GetTransition() *TenantTransition {
 		}
 	}
 	return nil
+}
+
+func (x *AccessChange) GetKeepsByteLimit() bool {
+	if x != nil {
+		return x.KeepsByteLimit
+	}
+	return false
+}
+
+func (x *AccessChange) GetKeepsInodeLimit() bool {
+	if x != nil {
+		return x.KeepsInodeLimit
+	}
+	return false
 }
 
 type isAccessChange_Kind interface {
@@ -868,7 +885,7 @@ const file_internal_pb_controlpb_access_proto_rawDesc = "" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x1f\n" +
 	"\vinode_count\x18\x03 \x01(\x04R\n" +
 	"inodeCount\x12(\n" +
-	"\x10is_quota_applied\x18\x04 \x01(\bR\x0eisQuotaApplied\"\xb1\x02\n" +
+	"\x10is_quota_applied\x18\x04 \x01(\bR\x0eisQuotaApplied\"\x87\x03\n" +
 	"\fAccessChange\x122\n" +
 	"\x06revoke\x18\x01 \x01(\v2\x18.kivo.control.RevocationH\x00R\x06revoke\x12A\n" +
 	"\rcreate_tenant\x18\x02 \x01(\v2\x1a.kivo.control.TenantRecordH\x00R\fcreateTenant\x12%\n" +
@@ -876,7 +893,9 @@ const file_internal_pb_controlpb_access_proto_rawDesc = "" +
 	"\tset_quota\x18\x04 \x01(\v2\x1a.kivo.control.TenantRecordH\x00R\bsetQuota\x12@\n" +
 	"\n" +
 	"transition\x18\x05 \x01(\v2\x1e.kivo.control.TenantTransitionH\x00R\n" +
-	"transitionB\x06\n" +
+	"transition\x12(\n" +
+	"\x10keeps_byte_limit\x18\x14 \x01(\bR\x0ekeepsByteLimit\x12*\n" +
+	"\x11keeps_inode_limit\x18\x15 \x01(\bR\x0fkeepsInodeLimitB\x06\n" +
 	"\x04kind\"\xaf\x01\n" +
 	"\x10TenantTransition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12@\n" +

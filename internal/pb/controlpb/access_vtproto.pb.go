@@ -137,6 +137,8 @@ func (m *AccessChange) CloneVT() *AccessChange {
 		return (*AccessChange)(nil)
 	}
 	r := new(AccessChange)
+	r.KeepsByteLimit = m.KeepsByteLimit
+	r.KeepsInodeLimit = m.KeepsInodeLimit
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isAccessChange_Kind }).CloneVT()
 	}
@@ -655,6 +657,30 @@ func (m *AccessChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.KeepsInodeLimit {
+		i--
+		if m.KeepsInodeLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.KeepsByteLimit {
+		i--
+		if m.KeepsByteLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1110,6 +1136,12 @@ func (m *AccessChange) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.KeepsByteLimit {
+		n += 3
+	}
+	if m.KeepsInodeLimit {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2339,6 +2371,46 @@ func (m *AccessChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &AccessChange_Transition{Transition: v}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsByteLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsByteLimit = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsInodeLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsInodeLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1138,7 +1138,9 @@ type Write struct {
 	// anything else, and with ENOENT if it is absent. The shard then records the name as lost. It fails with EIDRM if the inode is known
 	// to have been deleted. A Write that has only this field and the inode deletes that record. That holds in cluster version 4.
 	// From version 5 it always fails with EIDRM if the shard lacks the inode.
-	LostCreate    *Create `protobuf:"bytes,16,opt,name=lost_create,json=lostCreate,proto3" json:"lost_create,omitempty"`
+	LostCreate *Create `protobuf:"bytes,16,opt,name=lost_create,json=lostCreate,proto3" json:"lost_create,omitempty"`
+	// The file keeps its charged size, as a SizeReservation. Ignored before cluster version 5.
+	ReservesSize  bool `protobuf:"varint,50,opt,name=reserves_size,json=reservesSize,proto3" json:"reserves_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,6 +1266,13 @@ func (x *Write) GetLostCreate() *Create {
 	return nil
 }
 
+func (x *Write) GetReservesSize() bool {
+	if x != nil {
+		return x.ReservesSize
+	}
+	return false
+}
+
 // WriterUpdate changes an entry of InodeRecord.writers. Its parts apply in field order.
 // A client of version 3 has an entry while it buffers changes. Later clients have one for each pinned lease.
 type WriterUpdate struct {
@@ -1286,8 +1295,12 @@ type WriterUpdate struct {
 	// Sets InodeRecord.sole_writer, with id as its token. It fails with ECANCELED if another session has pinned a later lease.
 	// deregisters with that id clears it. Ignored before cluster version 4.
 	ExcludesOtherSessions bool `protobuf:"varint,8,opt,name=excludes_other_sessions,json=excludesOtherSessions,proto3" json:"excludes_other_sessions,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If not 0, sets SizeReservation.append_size, subject to the quota. Ignored before cluster version 5.
+	ReservedAppendSize uint32 `protobuf:"varint,9,opt,name=reserved_append_size,json=reservedAppendSize,proto3" json:"reserved_append_size,omitempty"`
+	// Removes the session's SizeReservation, unless that has a higher sequence than this Write.
+	EndsReservation bool `protobuf:"varint,10,opt,name=ends_reservation,json=endsReservation,proto3" json:"ends_reservation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriterUpdate) Reset() {
@@ -1372,6 +1385,20 @@ func (x *WriterUpdate) GetExclusiveToken() uint64 {
 func (x *WriterUpdate) GetExcludesOtherSessions() bool {
 	if x != nil {
 		return x.ExcludesOtherSessions
+	}
+	return false
+}
+
+func (x *WriterUpdate) GetReservedAppendSize() uint32 {
+	if x != nil {
+		return x.ReservedAppendSize
+	}
+	return 0
+}
+
+func (x *WriterUpdate) GetEndsReservation() bool {
+	if x != nil {
+		return x.EndsReservation
 	}
 	return false
 }
@@ -3800,7 +3827,9 @@ type InodeRecord struct {
 	// The epoch in which the shard stored this row, or 0 if it kept no snapshot then.
 	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The bytes that TenantRow.byte_count includes for this inode.
-	ChargedSize   uint64 `protobuf:"varint,50,opt,name=charged_size,json=chargedSize,proto3" json:"charged_size,omitempty"`
+	ChargedSize uint64 `protobuf:"varint,50,opt,name=charged_size,json=chargedSize,proto3" json:"charged_size,omitempty"`
+	// At most one for each session. Needs cluster version 5.
+	Reservations  []*SizeReservation `protobuf:"bytes,51,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4003,6 +4032,85 @@ func (x *InodeRecord) GetChargedSize() uint64 {
 	return 0
 }
 
+func (x *InodeRecord) GetReservations() []*SizeReservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+// SizeReservation is quota that a file holds for bytes that a session is about to write.
+type SizeReservation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	// That of the session's last Write that has reserved.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The file is charged at least this size, until it has reached it.
+	Size uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The file is charged this much beyond its size, until the session's next append.
+	AppendSize    uint32 `protobuf:"varint,4,opt,name=append_size,json=appendSize,proto3" json:"append_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SizeReservation) Reset() {
+	*x = SizeReservation{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SizeReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SizeReservation) ProtoMessage() {}
+
+func (x *SizeReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SizeReservation.ProtoReflect.Descriptor instead.
+func (*SizeReservation) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *SizeReservation) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *SizeReservation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SizeReservation) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *SizeReservation) GetAppendSize() uint32 {
+	if x != nil {
+		return x.AppendSize
+	}
+	return 0
+}
+
 type PendingWrite struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Index                uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -4014,7 +4122,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4134,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4147,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -4087,7 +4195,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4207,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4220,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -4190,7 +4298,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4310,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4323,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -4254,7 +4362,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4374,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4387,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -4332,7 +4440,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4452,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4465,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -4411,7 +4519,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4531,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4544,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{47}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Waiter) GetPosition() uint64 {
@@ -4488,7 +4596,7 @@ type Claimant struct {
 
 func (x *Claimant) Reset() {
 	*x = Claimant{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +4608,7 @@ func (x *Claimant) String() string {
 func (*Claimant) ProtoMessage() {}
 
 func (x *Claimant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4621,7 @@ func (x *Claimant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claimant.ProtoReflect.Descriptor instead.
 func (*Claimant) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{48}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Claimant) GetPreparing() *TransactionID {
@@ -4554,7 +4662,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4566,7 +4674,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4579,7 +4687,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{49}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -4605,7 +4713,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4617,7 +4725,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4630,7 +4738,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{50}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -4754,7 +4862,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04kind\"%\n" +
 	"\tKeepAlive\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\t\n" +
-	"\aNoSpace\"\x88\x05\n" +
+	"\aNoSpace\"\xad\x05\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -4774,8 +4882,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x12abandoned_sequence\x18\v \x01(\x04R\x11abandonedSequence\x12+\n" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fence\x122\n" +
 	"\vlost_create\x18\x10 \x01(\v2\x11.kivo.meta.CreateR\n" +
-	"lostCreateB\x10\n" +
-	"\x0e_truncate_size\"\xcf\x02\n" +
+	"lostCreate\x12#\n" +
+	"\rreserves_size\x182 \x01(\bR\freservesSizeB\x10\n" +
+	"\x0e_truncate_size\"\xac\x03\n" +
 	"\fWriterUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0fhas_lost_writes\x18\x02 \x01(\bR\rhasLostWrites\x12 \n" +
@@ -4784,7 +4893,10 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x15requires_completeness\x18\x05 \x01(\bR\x14requiresCompleteness\x12$\n" +
 	"\x0eis_append_only\x18\x06 \x01(\bR\fisAppendOnly\x12'\n" +
 	"\x0fexclusive_token\x18\a \x01(\x04R\x0eexclusiveToken\x126\n" +
-	"\x17excludes_other_sessions\x18\b \x01(\bR\x15excludesOtherSessions\"\x97\x01\n" +
+	"\x17excludes_other_sessions\x18\b \x01(\bR\x15excludesOtherSessions\x120\n" +
+	"\x14reserved_append_size\x18\t \x01(\rR\x12reservedAppendSize\x12)\n" +
+	"\x10ends_reservation\x18\n" +
+	" \x01(\bR\x0fendsReservation\"\x97\x01\n" +
 	"\x06Writer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -4985,7 +5097,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xf3\a\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xb3\b\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -5020,7 +5132,14 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"soleWriter\x12,\n" +
 	"\x12last_removal_index\x18\x1a \x01(\x04R\x10lastRemovalIndex\x12\x14\n" +
 	"\x05epoch\x18( \x01(\x04R\x05epoch\x12!\n" +
-	"\fcharged_size\x182 \x01(\x04R\vchargedSize\"v\n" +
+	"\fcharged_size\x182 \x01(\x04R\vchargedSize\x12>\n" +
+	"\freservations\x183 \x03(\v2\x1a.kivo.meta.SizeReservationR\freservations\"|\n" +
+	"\x0fSizeReservation\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1f\n" +
+	"\vappend_size\x18\x04 \x01(\rR\n" +
+	"appendSize\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
@@ -5116,7 +5235,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
@@ -5164,18 +5283,19 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*Survey)(nil),                 // 43: kivo.meta.Survey
 	(*NamespaceCommandResult)(nil), // 44: kivo.meta.NamespaceCommandResult
 	(*InodeRecord)(nil),            // 45: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 46: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 47: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 48: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 49: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 50: kivo.meta.KeyClaim
-	(*Waiter)(nil),                 // 51: kivo.meta.Waiter
-	(*Claimant)(nil),               // 52: kivo.meta.Claimant
-	(*KeyLock)(nil),                // 53: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 54: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 55: kivo.meta.WriteFence
-	(*TenantConflict)(nil),         // 56: kivo.meta.TenantConflict
-	(*LastWrite)(nil),              // 57: kivo.meta.LastWrite
+	(*SizeReservation)(nil),        // 46: kivo.meta.SizeReservation
+	(*PendingWrite)(nil),           // 47: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 48: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 49: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 50: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 51: kivo.meta.KeyClaim
+	(*Waiter)(nil),                 // 52: kivo.meta.Waiter
+	(*Claimant)(nil),               // 53: kivo.meta.Claimant
+	(*KeyLock)(nil),                // 54: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 55: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 56: kivo.meta.WriteFence
+	(*TenantConflict)(nil),         // 57: kivo.meta.TenantConflict
+	(*LastWrite)(nil),              // 58: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -5198,7 +5318,7 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	6,  // 17: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
 	16, // 18: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
 	14, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
-	55, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	56, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
 	17, // 21: kivo.meta.Write.lost_create:type_name -> kivo.meta.Create
 	18, // 22: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
 	5,  // 23: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
@@ -5221,7 +5341,7 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	31, // 40: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
 	4,  // 41: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
 	32, // 42: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	56, // 43: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
+	57, // 43: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
 	35, // 44: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
 	4,  // 45: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
 	9,  // 46: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
@@ -5247,35 +5367,36 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	2,  // 66: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
 	4,  // 67: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
 	38, // 68: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	46, // 69: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	57, // 70: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	57, // 71: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	57, // 72: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	47, // 69: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	58, // 70: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	58, // 71: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	58, // 72: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
 	15, // 73: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	57, // 74: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
-	5,  // 75: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	38, // 76: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	48, // 77: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	38, // 78: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	15, // 79: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	7,  // 80: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 81: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	23, // 82: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	5,  // 83: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	50, // 84: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	50, // 85: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
-	52, // 86: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
-	3,  // 87: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
-	26, // 88: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
-	54, // 89: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	26, // 90: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	34, // 91: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	33, // 92: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	92, // [92:93] is the sub-list for method output_type
-	91, // [91:92] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	58, // 74: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
+	46, // 75: kivo.meta.InodeRecord.reservations:type_name -> kivo.meta.SizeReservation
+	5,  // 76: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	38, // 77: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	49, // 78: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	38, // 79: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	15, // 80: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	7,  // 81: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 82: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	23, // 83: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	5,  // 84: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	51, // 85: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	51, // 86: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	53, // 87: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	3,  // 88: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
+	26, // 89: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	55, // 90: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	26, // 91: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	34, // 92: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	33, // 93: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	93, // [93:94] is the sub-list for method output_type
+	92, // [92:93] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -5298,14 +5419,14 @@ func file_internal_pb_metapb_namespace_proto_init() {
 	}
 	file_internal_pb_metapb_namespace_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_pb_metapb_namespace_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[43].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

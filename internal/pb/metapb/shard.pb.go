@@ -173,9 +173,11 @@ type LogEntry struct {
 	//	*LogEntry_Failback
 	//	*LogEntry_AcquireWriteRight
 	//	*LogEntry_YieldLocks
-	Kind          isLogEntry_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isLogEntry_Kind `protobuf_oneof:"kind"`
+	// The index of the entry at which the operation was first blocked, or 0. Ignored before cluster version 5.
+	FirstBlockedIndex uint64 `protobuf:"varint,50,opt,name=first_blocked_index,json=firstBlockedIndex,proto3" json:"first_blocked_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -373,6 +375,13 @@ func (x *LogEntry) GetYieldLocks() *YieldLocks {
 		}
 	}
 	return nil
+}
+
+func (x *LogEntry) GetFirstBlockedIndex() uint64 {
+	if x != nil {
+		return x.FirstBlockedIndex
+	}
+	return 0
 }
 
 type isLogEntry_Kind interface {
@@ -2152,7 +2161,9 @@ type LocateRequest struct {
 	// If not 0, also find the name of this inode in the directory.
 	Child uint64 `protobuf:"fixed64,2,opt,name=child,proto3" json:"child,omitempty"`
 	// Order the read in the log, rather than answer from a replica that may lag.
-	IsCurrent     bool `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	IsCurrent bool `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// Also find the names of these inodes, in the same pass over the directory.
+	Children      []uint64 `protobuf:"fixed64,4,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2208,6 +2219,13 @@ func (x *LocateRequest) GetIsCurrent() bool {
 	return false
 }
 
+func (x *LocateRequest) GetChildren() []uint64 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
 // Location describes the ownership of an inode and its position in the namespace.
 type Location struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2224,8 +2242,10 @@ type Location struct {
 	// The narrowest retained subtree that contains the inode, for each region that has one.
 	Retentions []*Retention `protobuf:"bytes,8,rep,name=retentions,proto3" json:"retentions,omitempty"`
 	// Attributes.tenant, and the S_IFMT bits of Attributes.mode.
-	Tenant        uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Type          uint32 `protobuf:"varint,51,opt,name=type,proto3" json:"type,omitempty"`
+	Tenant uint64 `protobuf:"fixed64,50,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Type   uint32 `protobuf:"varint,51,opt,name=type,proto3" json:"type,omitempty"`
+	// Parallel to LocateRequest.children. A name that was not found is empty. Nodes of version 4 return none.
+	ChildNames    [][]byte `protobuf:"bytes,52,rep,name=child_names,json=childNames,proto3" json:"child_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2328,6 +2348,13 @@ func (x *Location) GetType() uint32 {
 		return x.Type
 	}
 	return 0
+}
+
+func (x *Location) GetChildNames() [][]byte {
+	if x != nil {
+		return x.ChildNames
+	}
+	return nil
 }
 
 type GetOwnerRequest struct {
@@ -2811,7 +2838,7 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\xe9\a\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\x99\b\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2836,7 +2863,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\bfailback\x18\f \x01(\v2\x13.kivo.meta.FailbackH\x00R\bfailback\x12N\n" +
 	"\x13acquire_write_right\x18\r \x01(\v2\x1c.kivo.meta.AcquireWriteRightH\x00R\x11acquireWriteRight\x128\n" +
 	"\vyield_locks\x18\x0e \x01(\v2\x15.kivo.meta.YieldLocksH\x00R\n" +
-	"yieldLocksB\x06\n" +
+	"yieldLocks\x12.\n" +
+	"\x13first_blocked_index\x182 \x01(\x04R\x11firstBlockedIndexB\x06\n" +
 	"\x04kindB\x10\n" +
 	"\x0e_client_region\"`\n" +
 	"\x12UploadConfirmation\x12\x18\n" +
@@ -2967,12 +2995,13 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12%\n" +
 	"\x0elink_directory\x18\x02 \x01(\x06R\rlinkDirectory\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\"\x12\n" +
-	"\x10PrefetchResponse\"Z\n" +
+	"\x10PrefetchResponse\"v\n" +
 	"\rLocateRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xd4\x02\n" +
+	"is_current\x18\x03 \x01(\bR\tisCurrent\x12\x1a\n" +
+	"\bchildren\x18\x04 \x03(\x06R\bchildren\"\xf5\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x1d\n" +
@@ -2987,7 +3016,9 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"retentions\x18\b \x03(\v2\x14.kivo.meta.RetentionR\n" +
 	"retentions\x12\x16\n" +
 	"\x06tenant\x182 \x01(\x06R\x06tenant\x12\x12\n" +
-	"\x04type\x183 \x01(\rR\x04type\"'\n" +
+	"\x04type\x183 \x01(\rR\x04type\x12\x1f\n" +
+	"\vchild_names\x184 \x03(\fR\n" +
+	"childNames\"'\n" +
 	"\x0fGetOwnerRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\x86\x01\n" +
 	"\x0fSetOwnerRequest\x12\x14\n" +

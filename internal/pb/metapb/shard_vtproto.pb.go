@@ -34,6 +34,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.IsWriteRightIdle = m.IsWriteRightIdle
 	r.QueuesIfBlocked = m.QueuesIfBlocked
 	r.RequestsFileDelegation = m.RequestsFileDelegation
+	r.FirstBlockedIndex = m.FirstBlockedIndex
 	if rhs := m.ClientRegion; rhs != nil {
 		tmpVal := *rhs
 		r.ClientRegion = &tmpVal
@@ -813,6 +814,11 @@ func (m *LocateRequest) CloneVT() *LocateRequest {
 	r.Inode = m.Inode
 	r.Child = m.Child
 	r.IsCurrent = m.IsCurrent
+	if rhs := m.Children; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Children = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -852,6 +858,15 @@ func (m *Location) CloneVT() *Location {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Retentions = tmpContainer
+	}
+	if rhs := m.ChildNames; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ChildNames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1098,6 +1113,13 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.FirstBlockedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBlockedIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.RequestsFileDelegation {
 		i--
@@ -3117,6 +3139,15 @@ func (m *LocateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Children) > 0 {
+		for iNdEx := len(m.Children) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Children[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Children)*8))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.IsCurrent {
 		i--
 		if m.IsCurrent {
@@ -3171,6 +3202,17 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ChildNames) > 0 {
+		for iNdEx := len(m.ChildNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ChildNames[iNdEx])
+			copy(dAtA[i:], m.ChildNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChildNames[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.Type != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Type))
@@ -3727,6 +3769,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	}
 	if m.RequestsFileDelegation {
 		n += 3
+	}
+	if m.FirstBlockedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstBlockedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4535,6 +4580,9 @@ func (m *LocateRequest) SizeVT() (n int) {
 	if m.IsCurrent {
 		n += 2
 	}
+	if len(m.Children) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Children)*8)) + len(m.Children)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4579,6 +4627,12 @@ func (m *Location) SizeVT() (n int) {
 	}
 	if m.Type != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Type))
+	}
+	if len(m.ChildNames) > 0 {
+		for _, b := range m.ChildNames {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5390,6 +5444,25 @@ func (m *LogEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RequestsFileDelegation = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstBlockedIndex", wireType)
+			}
+			m.FirstBlockedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstBlockedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9519,6 +9592,58 @@ func (m *LocateRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsCurrent = bool(v != 0)
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Children = append(m.Children, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Children) == 0 {
+					m.Children = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Children = append(m.Children, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Children", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9823,6 +9948,38 @@ func (m *Location) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChildNames = append(m.ChildNames, make([]byte, postIndex-iNdEx))
+			copy(m.ChildNames[len(m.ChildNames)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,8 +30,10 @@ type TenantSettings struct {
 	// Every inode below root has the label id. While this is false, the shard serves no certificate of the tenant.
 	IsActive bool `protobuf:"varint,3,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
 	// Each is absent without a limit.
-	Bytes         *QuotaShare `protobuf:"bytes,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Inodes        *QuotaShare `protobuf:"bytes,5,opt,name=inodes,proto3" json:"inodes,omitempty"`
+	Bytes  *QuotaShare `protobuf:"bytes,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Inodes *QuotaShare `protobuf:"bytes,5,opt,name=inodes,proto3" json:"inodes,omitempty"`
+	// TenantRow.index of this shard in the report from which the maximums were computed.
+	ObservedIndex uint64 `protobuf:"varint,6,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *TenantSettings) GetInodes() *QuotaShare {
 		return x.Inodes
 	}
 	return nil
+}
+
+func (x *TenantSettings) GetObservedIndex() uint64 {
+	if x != nil {
+		return x.ObservedIndex
+	}
+	return 0
 }
 
 // QuotaShare is one shard's part of a limit.
@@ -899,9 +908,11 @@ type WriteAllowance struct {
 	// The growth, in bytes, that the client may have accepted and not committed.
 	Size uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// The committed size of the file.
-	FileSize      uint64 `protobuf:"varint,3,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FileSize uint64 `protobuf:"varint,3,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
+	// The session has a SizeReservation of the file.
+	HasReservation bool `protobuf:"varint,4,opt,name=has_reservation,json=hasReservation,proto3" json:"has_reservation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteAllowance) Reset() {
@@ -953,6 +964,13 @@ func (x *WriteAllowance) GetFileSize() uint64 {
 		return x.FileSize
 	}
 	return 0
+}
+
+func (x *WriteAllowance) GetHasReservation() bool {
+	if x != nil {
+		return x.HasReservation
+	}
+	return false
 }
 
 // InodeRangeGrant proves that the control log has delegated an inode range to a session of a tenant.
@@ -1012,13 +1030,14 @@ var File_internal_pb_metapb_tenant_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/pb/metapb/tenant.proto\x12\tkivo.meta\"\xad\x01\n" +
+	"\x1finternal/pb/metapb/tenant.proto\x12\tkivo.meta\"\xd4\x01\n" +
 	"\x0eTenantSettings\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\x06R\x04root\x12\x1b\n" +
 	"\tis_active\x18\x03 \x01(\bR\bisActive\x12+\n" +
 	"\x05bytes\x18\x04 \x01(\v2\x15.kivo.meta.QuotaShareR\x05bytes\x12-\n" +
-	"\x06inodes\x18\x05 \x01(\v2\x15.kivo.meta.QuotaShareR\x06inodes\"V\n" +
+	"\x06inodes\x18\x05 \x01(\v2\x15.kivo.meta.QuotaShareR\x06inodes\x12%\n" +
+	"\x0eobserved_index\x18\x06 \x01(\x04R\robservedIndex\"V\n" +
 	"\n" +
 	"QuotaShare\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x18\n" +
@@ -1081,11 +1100,12 @@ const file_internal_pb_metapb_tenant_proto_rawDesc = "" +
 	"\x0eTenantConflict\x12.\n" +
 	"\x10directory_tenant\x18\x01 \x01(\x06H\x00R\x0fdirectoryTenant\x88\x01\x01\x12!\n" +
 	"\fis_transient\x18\x02 \x01(\bR\visTransientB\x13\n" +
-	"\x11_directory_tenant\"Y\n" +
+	"\x11_directory_tenant\"\x82\x01\n" +
 	"\x0eWriteAllowance\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x06R\x06tenant\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1b\n" +
-	"\tfile_size\x18\x03 \x01(\x04R\bfileSize\"P\n" +
+	"\tfile_size\x18\x03 \x01(\x04R\bfileSize\x12'\n" +
+	"\x0fhas_reservation\x18\x04 \x01(\bR\x0ehasReservation\"P\n" +
 	"\x0fInodeRangeGrant\x12\x1f\n" +
 	"\vinode_range\x18\x01 \x01(\rR\n" +
 	"inodeRange\x12\x1c\n" +

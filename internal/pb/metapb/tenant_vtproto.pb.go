@@ -30,6 +30,7 @@ func (m *TenantSettings) CloneVT() *TenantSettings {
 	r.IsActive = m.IsActive
 	r.Bytes = m.Bytes.CloneVT()
 	r.Inodes = m.Inodes.CloneVT()
+	r.ObservedIndex = m.ObservedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -351,6 +352,7 @@ func (m *WriteAllowance) CloneVT() *WriteAllowance {
 	r.Tenant = m.Tenant
 	r.Size = m.Size
 	r.FileSize = m.FileSize
+	r.HasReservation = m.HasReservation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -409,6 +411,11 @@ func (m *TenantSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ObservedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedIndex))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Inodes != nil {
 		size, err := m.Inodes.MarshalToSizedBufferVT(dAtA[:i])
@@ -1201,6 +1208,16 @@ func (m *WriteAllowance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasReservation {
+		i--
+		if m.HasReservation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.FileSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileSize))
 		i--
@@ -1286,6 +1303,9 @@ func (m *TenantSettings) SizeVT() (n int) {
 	if m.Inodes != nil {
 		l = m.Inodes.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ObservedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1574,6 +1594,9 @@ func (m *WriteAllowance) SizeVT() (n int) {
 	if m.FileSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileSize))
 	}
+	if m.HasReservation {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1743,6 +1766,25 @@ func (m *TenantSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedIndex", wireType)
+			}
+			m.ObservedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3591,6 +3633,26 @@ func (m *WriteAllowance) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReservation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReservation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

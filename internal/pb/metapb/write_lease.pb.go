@@ -156,9 +156,11 @@ type WriteLease struct {
 	// If set, the client may lock the file without the log while it has the enrollment of this index, with the requested kind.
 	LockEnrollment uint64 `protobuf:"varint,10,opt,name=lock_enrollment,json=lockEnrollment,proto3" json:"lock_enrollment,omitempty"`
 	// Absent unless the file has a quota.
-	Allowance     *WriteAllowance `protobuf:"bytes,50,opt,name=allowance,proto3" json:"allowance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Allowance *WriteAllowance `protobuf:"bytes,50,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// volume.IsNearSizeLimit of the committed size.
+	IsNearSizeLimit bool `protobuf:"varint,51,opt,name=is_near_size_limit,json=isNearSizeLimit,proto3" json:"is_near_size_limit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteLease) Reset() {
@@ -217,6 +219,13 @@ func (x *WriteLease) GetAllowance() *WriteAllowance {
 		return x.Allowance
 	}
 	return nil
+}
+
+func (x *WriteLease) GetIsNearSizeLimit() bool {
+	if x != nil {
+		return x.IsNearSizeLimit
+	}
+	return false
 }
 
 // WriteRecall asks the client to commit the changes that it buffered under a lease, and then to acknowledge the id.
@@ -705,14 +714,15 @@ const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\tlock_kind\x18\n" +
 	" \x01(\x0e2\x13.kivo.meta.LockKindH\x00R\blockKind\x88\x01\x01B\f\n" +
 	"\n" +
-	"_lock_kind\"\xa0\x01\n" +
+	"_lock_kind\"\xcd\x01\n" +
 	"\n" +
 	"WriteLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12'\n" +
 	"\x0flock_enrollment\x18\n" +
 	" \x01(\x04R\x0elockEnrollment\x127\n" +
-	"\tallowance\x182 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowanceJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x1d\n" +
+	"\tallowance\x182 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowance\x12+\n" +
+	"\x12is_near_size_limit\x183 \x01(\bR\x0fisNearSizeLimitJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x1d\n" +
 	"\vWriteRecall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"`\n" +
 	"\n" +

@@ -56,6 +56,7 @@ func (m *WriteLease) CloneVT() *WriteLease {
 	r.Token = m.Token
 	r.LockEnrollment = m.LockEnrollment
 	r.Allowance = m.Allowance.CloneVT()
+	r.IsNearSizeLimit = m.IsNearSizeLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -311,6 +312,18 @@ func (m *WriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsNearSizeLimit {
+		i--
+		if m.IsNearSizeLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Allowance != nil {
 		size, err := m.Allowance.MarshalToSizedBufferVT(dAtA[:i])
@@ -793,6 +806,9 @@ func (m *WriteLease) SizeVT() (n int) {
 		l = m.Allowance.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsNearSizeLimit {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1218,6 +1234,26 @@ func (m *WriteLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNearSizeLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNearSizeLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,31 +21,41 @@ func (driver *Driver) Locate(ctx context.Context, request *metapb.LocateRequest)
 	}
 	inode := volume.InodeID(request.Inode)
 	err = driver.handleWithState(func(time.Time) { location = driver.replica.Locate(inode) })
-	if err == nil && request.Child != 0 {
-		location.ChildName, err = driver.findName(inode, request.Child)
+	if err != nil || request.Child == 0 && len(request.Children) == 0 {
+		return location, err
+	}
+	names, err := driver.findNames(inode, append([]uint64{request.Child}, request.Children...))
+	location.ChildName = names[request.Child]
+	for _, child := range request.Children {
+		location.ChildNames = append(location.ChildNames, names[child])
 	}
 	return location, err
 }
 
-// findName returns a name of child in directory, or nil.
-func (driver *Driver) findName(directory volume.InodeID, child uint64) ([]byte, error) {
+// findNames returns a name in directory for each of children that it finds. It ignores 0.
+func (driver *Driver) findNames(directory volume.InodeID, children []uint64) (map[uint64][]byte, error) {
 	snapshot, err := driver.NewSnapshot()
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
+	names, isMissing := map[uint64][]byte{}, map[uint64]bool{}
+	for _, child := range children {
+		isMissing[child] = true
+	}
+	delete(isMissing, 0)
 	afterName := ""
 	for range maxSearchedEntryCount / searchPageSize {
 		entries, isEnd, errno := namespace.ReadDirectory(snapshot, directory, afterName, searchPageSize)
 		for _, entry := range entries {
-			if entry.Inode == child {
-				return entry.Name, nil
+			if afterName = string(entry.Name); isMissing[entry.Inode] {
+				names[entry.Inode] = entry.Name
+				delete(isMissing, entry.Inode)
 			}
-			afterName = string(entry.Name)
 		}
-		if isEnd || errno != 0 {
+		if isEnd || errno != 0 || len(isMissing) == 0 {
 			break
 		}
 	}
-	return nil, nil
+	return names, nil
 }

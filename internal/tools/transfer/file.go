@@ -170,7 +170,7 @@ func (t *transfer) createCopy(ctx context.Context, current item, name string, ac
 	defer writer.close()
 	size := int64(source.Size)
 	if isReplacement {
-		if err := writer.(volumeWriter).handle.ExtendReplacement(ctx, size, int64(current.existing.Size)); err != nil {
+		if err := writer.(volumeWriter).handle.ExtendReplacement(ctx, size, current.existing.Inode); err != nil {
 			return nil, err
 		}
 	}

@@ -106,6 +106,7 @@ func (m *mutation) removeOrphan(item *metapb.QueueItem, reclaimBudget int) (dele
 	for _, xattr := range readXattrs(m.store, record) {
 		m.deleteRow(makeXattrKey(inode, xattr.Name))
 	}
+	m.setReservations(record, nil)
 	m.deleteRow(makeInodeKey(inode))
 	m.editUsage().InodeCount--
 	m.addTenantUsage(record.Attributes.Tenant, -int64(record.ChargedSize), -1)

@@ -59,7 +59,7 @@ func (record *inodeRecord) clone() *inodeRecord {
 	cloned.Attributes, cloned.Layers = attributes, slices.Clip(record.Layers)
 	cloned.PendingWrites, cloned.Writers = cloneMessages(record.PendingWrites), cloneMessages(record.Writers)
 	cloned.LastLoss, cloned.LastChange, cloned.LastAppend = record.LastLoss.CloneVT(), record.LastChange.CloneVT(), record.LastAppend.CloneVT()
-	cloned.SoleWriter = record.SoleWriter.CloneVT()
+	cloned.SoleWriter, cloned.Reservations = record.SoleWriter.CloneVT(), cloneMessages(record.Reservations)
 	return cloned
 }
 

@@ -27,12 +27,16 @@ func getAllowanceBound(limit uint64) uint64 {
 
 // GetWriteAllowance returns the allowance for a file, or for a new file in a directory. It is nil outside tenants.
 // A tenant without a limit on bytes has one too, which bounds the overshoot of its first limit.
-func (tenants *Tenants) GetWriteAllowance(store kv.Reader, inode volume.InodeID) *metapb.WriteAllowance {
+func (tenants *Tenants) GetWriteAllowance(store kv.Reader, session volume.SessionID, inode volume.InodeID) *metapb.WriteAllowance {
 	if tenants.IsEmpty() {
 		return nil
 	}
-	attributes, _ := GetAttributes(store, inode)
-	row := tenants.GetRow(attributes.GetTenant())
+	record := readInode(store, inode)
+	if record == nil {
+		return nil
+	}
+	attributes := record.Attributes
+	row := tenants.GetRow(attributes.Tenant)
 	if row == nil {
 		return nil
 	}
@@ -40,7 +44,9 @@ func (tenants *Tenants) GetWriteAllowance(store kv.Reader, inode volume.InodeID)
 	if share := row.Settings.Bytes; share != nil {
 		size = min(share.Ceiling-min(share.Ceiling, row.ByteCount), getAllowanceBound(share.Limit))
 	}
-	return &metapb.WriteAllowance{Tenant: attributes.Tenant, Size: size, FileSize: attributes.Size}
+	return &metapb.WriteAllowance{
+		Tenant: attributes.Tenant, Size: size, FileSize: attributes.Size, HasReservation: hasReservation(record.Reservations, uint64(session)),
+	}
 }
 
 // ListLoweredLimits returns the tenants whose allowances command is about to lower: it activates them, or sets or lowers their
@@ -73,7 +79,7 @@ type growth struct {
 	mayCreate bool
 }
 
-// checkQuota fails an operation that exceeds a limit with EDQUOT, and blocks one that only exceeds a ceiling.
+// checkQuota fails an operation that exceeds a limit with EDQUOT, and blocks one that only exceeds a ceiling or an outdated maximum.
 // An operation whose call has returned is subject only to the limits of the overdraft.
 func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errno {
 	if m.Tenants.IsEmpty() {
@@ -86,8 +92,8 @@ func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errn
 	}
 	var byteErrno, inodeErrno syscall.Errno
 	if !added.isAccepted {
-		byteErrno = checkShare(row.Settings.Bytes, row.ByteCount, added.byteCount)
-		inodeErrno = checkShare(row.Settings.Inodes, row.InodeCount, added.inodeCount)
+		byteErrno = m.checkShare(row, row.Settings.Bytes, row.ByteCount, added.byteCount)
+		inodeErrno = m.checkShare(row, row.Settings.Inodes, row.InodeCount, added.inodeCount)
 	}
 	if m.Tenant != 0 && byteErrno == 0 && added.byteCount > 0 {
 		byteErrno = checkOverdraft(row.Settings.Bytes, row.ByteCount+added.byteCount, maxByteOverdraft)
@@ -115,11 +121,16 @@ func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errn
 	return errBlocked
 }
 
-func checkShare(share *metapb.QuotaShare, usage, added uint64) syscall.Errno {
+// checkShare checks the growth of usage by added against share, which is one of row's and may be nil.
+func (m *mutation) checkShare(row *metapb.TenantRow, share *metapb.QuotaShare, usage, added uint64) syscall.Errno {
+	isMaximumCurrent := !m.Version.RefusesByCurrentUsage() || m.FirstBlockedIndex != 0 && row.Settings.ObservedIndex >= m.FirstBlockedIndex
 	switch total := usage + added; {
 	case share == nil || added == 0 || total <= share.Ceiling:
 		return 0
 	case total <= share.Maximum:
+		return errBlocked
+	case !isMaximumCurrent && (total <= share.Limit || m.hasReservations()):
+		// Another shard may have freed space, or the end of a reservation, which no call awaits, may be on its way.
 		return errBlocked
 	}
 	return syscall.EDQUOT
@@ -143,17 +154,19 @@ func (m *mutation) estimateGrowth(operation *metapb.NamespaceOperation) growth {
 	write := operation.GetWrite()
 	var added growth
 	var size, chargedSize uint64
+	var reservations []*metapb.SizeReservation
 	if create := write.GetCreate(); create != nil {
 		added = m.estimateNewInode(create.Directory, create.Name)
 		added.isAccepted = m.AcceptanceIndex != 0
-	} else if write != nil && changesContent(write) {
+	} else if write != nil && (changesContent(write) || write.Writer.GetReservedAppendSize() > 0) {
 		if file := readInode(m.store, m.selectOperand(write.Inode)); file != nil {
 			added, size, chargedSize = growth{label: file.Attributes.Tenant, isAccepted: write.Fence.GetIsBuffered()}, file.Attributes.Size, file.ChargedSize
+			reservations = m.planReservations(file, write, getFinalSize(size, write))
 		}
 	}
 	// A larger file fails with EFBIG.
-	if finalSize := getFinalSize(size, write); finalSize > chargedSize && finalSize <= volume.MaxFileSize {
-		added.byteCount = finalSize - chargedSize
+	if finalSize := getFinalSize(size, write); finalSize <= volume.MaxFileSize {
+		added.byteCount = max(getReservedSize(finalSize, reservations), chargedSize) - chargedSize
 	}
 	return added
 }

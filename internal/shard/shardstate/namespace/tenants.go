@@ -19,6 +19,7 @@ const (
 	tableTenants           = kv.TenantBase + iota // tenant → TenantRow
 	tableTenantFence                              // → TenantFence of the last TenantCommand
 	tableAssignmentCursors                        // tenant, directory → AssignmentCursor
+	tableReservations                             // session, inode → SizeReservation with only the session
 )
 
 // Tenants is a shard's tenant rows, in memory. It belongs to one store. A nil Tenants has none.
@@ -117,10 +118,11 @@ func (m *mutation) chargeSize(record *inodeRecord) {
 
 // getChargeableSize does not fall while a Write is pending, because a rollback would restore the size without a check.
 func (record *inodeRecord) getChargeableSize() uint64 {
+	size := getReservedSize(record.Attributes.Size, record.Reservations)
 	if len(record.PendingWrites) > 0 {
-		return max(record.Attributes.Size, record.ChargedSize)
+		return max(size, record.ChargedSize)
 	}
-	return record.Attributes.Size
+	return size
 }
 
 // IsForeign reports whether the shard stores inode, and a certificate of tenant must not use it. Tenant 0 may use any.

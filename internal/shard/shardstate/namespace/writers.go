@@ -29,8 +29,9 @@ func (m *mutation) checkWriterFormat(write *metapb.Write) syscall.Errno {
 	return 0
 }
 
-// applyWriterUpdate applies a Write that has only update. It announces no change, because no read returns what it changes.
-func (m *mutation) applyWriterUpdate(file *inodeRecord, update *metapb.WriterUpdate, result *metapb.NamespaceResult) syscall.Errno {
+// applyWriterUpdate applies a Write that has only a WriterUpdate. It announces no change, because no read returns what it changes.
+func (m *mutation) applyWriterUpdate(file *inodeRecord, write *metapb.Write, result *metapb.NamespaceResult) syscall.Errno {
+	update := write.Writer
 	if file.fileType() != syscall.S_IFREG {
 		return 0
 	}
@@ -48,6 +49,7 @@ func (m *mutation) applyWriterUpdate(file *inodeRecord, update *metapb.WriterUpd
 		return errno
 	}
 	m.updateWriters(file, update)
+	m.setReservations(file, m.planReservations(file, write, file.Attributes.Size))
 	m.saveInode(file)
 	return 0
 }
