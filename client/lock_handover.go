@@ -61,7 +61,7 @@ func (inodes *InodeClient) commitChanges(cutoff time.Time) {
 func (handle *Handle) commitGuardedChanges(ctx context.Context, cutoff time.Time) error {
 	session := handle.inodes.router.Session()
 	handle.inodes.commitChanges(cutoff)
-	return cmp.Or(handle.Sync(context.WithoutCancel(ctx)), session.WaitForRenewal())
+	return cmp.Or(handle.Save(context.WithoutCancel(ctx)), session.WaitForRenewal())
 }
 
 // checkLossSince fails if buffered changes of any file were lost after startTime.

@@ -92,6 +92,8 @@ type AttributeChange struct {
 	// has buffered writes, the change then commits with them instead of before the call returns.
 	// It has no effect on a change that removes a bit of the mode, or replaces the owner or the group.
 	IsBufferable bool
+	// Writer, if not nil, is a handle of the file whose writes the change describes. The change fails if [Handle.HasLostWrites] holds.
+	Writer *Handle
 	// ClearsPrivileges clears the set-ID bits as a write does, in the mode that the inode has at the commit. Mode overrides it.
 	ClearsPrivileges bool
 	// ClearsSetGroupID extends ClearsPrivileges to the set-group-ID bit of a file that its group cannot execute.

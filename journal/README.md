@@ -83,6 +83,12 @@ Bugs:
 - [A refused directory rename made a file unreadable for a minute](bug-refused-directory-blocks-reads.md)
 - [Writes that a full volume refused](bug-refused-writes.md)
 - [A process inherited the refused renames of an earlier one with its ID](bug-reused-process-id-inherits-refusal.md)
+- [The release of a mapping consumed the report of a loss](bug-release-consumes-loss.md)
+- [A lost overwrite kept the new mtime](bug-attributes-follow-lost-writes.md)
+- [`tar --sparse` archived zeros for a mapped file](bug-block-count-omits-stores.md)
+- [A daemon's death failed the readers of a log](bug-restart-fails-readers.md)
+- [A daemon's death marked a synced file as lost](bug-restart-marks-synced-file.md)
+- [With a full host disk, one daemon death never ended](bug-full-disk-restart-loop.md)
 - [A shell's redirection hides a loss](bug-shell-redirection.md)
 - [`close` changed a ctime that `fstat` had shown](bug-shown-change-time.md)
 - [The failover from a slow node loses unsaved writes of contended files (open)](bug-slow-node-loses-contended-writes.md) (patches: [bug-slow-node-loses-contended-writes](bug-slow-node-loses-contended-writes.patch))

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,11 +24,18 @@ const (
 	permissionBits     = 0o7777
 )
 
-func encodeAttributes(attributes *client.Attributes, out *fuse.Attr) {
+var errAttributesAfterLoss = fmt.Errorf("an open descriptor of the file has lost writes: %w", syscall.EIO)
+
+// encodeAttributes counts no hole in a file whose pages may have stores. tar --sparse does not read a file without blocks.
+func (handler *handler) encodeAttributes(identity client.Inode, attributes *client.Attributes, out *fuse.Attr) {
+	allocatedSize := attributes.AllocatedSize
+	if allocatedSize < attributes.Size && handler.cache.mappings.mayHaveStoresSince(attributes.Inode, identity, handler.reply.startTime) {
+		allocatedSize = attributes.Size
+	}
 	*out = fuse.Attr{
 		Ino:     uint64(attributes.Inode),
 		Size:    attributes.Size,
-		Blocks:  (attributes.AllocatedSize + statBlockSize - 1) / statBlockSize,
+		Blocks:  (allocatedSize + statBlockSize - 1) / statBlockSize,
 		Mode:    attributes.Mode,
 		Nlink:   attributes.LinkCount,
 		Owner:   fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
@@ -40,7 +49,7 @@ func encodeAttributes(attributes *client.Attributes, out *fuse.Attr) {
 func (handler *handler) fillAttributes(inode client.Inode, attributes *client.Attributes, out *fuse.AttrOut) bool {
 	timeout, isUnchanged := handler.cache.attributes.grantAttributes(&handler.reply, inode, attributes, 0)
 	out.SetTimeout(timeout)
-	encodeAttributes(attributes, &out.Attr)
+	handler.encodeAttributes(inode, attributes, &out.Attr)
 	return isUnchanged
 }
 
@@ -160,7 +169,44 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	// The request names no descriptor, except for a truncation.
 	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 ||
 		handler.cache.pages.hasUnsavedWrites(inode) && handler.caller.GetSystemCall().IsDescriptorChange()
+	if input.Valid&fuse.FATTR_SIZE == 0 && !change.IsTouch {
+		if err := retryAfterRelease(func() (err error) {
+			change.Writer, err = handler.selectWriter(inode, &change)
+			return err
+		}); err != nil {
+			return client.Attributes{}, err
+		}
+	}
+	if change.IsBufferable {
+		defer handler.recordBufferedAttributes(inode)()
+	}
 	return handler.inodes.SetAttributes(handler.withCaller(&input.InHeader), handler.aliases.GetInode(inode), change)
+}
+
+// selectWriter returns [client.AttributeChange.Writer] for change, and fails if that descriptor has lost writes already.
+// The old content would get the time or the permissions of the lost one, and cp -u or rsync would then skip the file.
+//
+// The request names no descriptor, so each writable one counts, unless another has replaced the content since their loss.
+func (handler *handler) selectWriter(inode client.Inode, change *client.AttributeChange) (writer *client.Handle, err error) {
+	writers := slices.DeleteFunc(handler.cache.pages.listOpenFiles(inode), func(file *openFile) bool { return !file.isWritable() })
+	if len(writers) == 0 {
+		return nil, nil
+	}
+	if change.ModifyTime == nil {
+		if call := handler.caller.GetSystemCall(); call.IsKnown && !call.IsDescriptorChange() {
+			return nil, nil
+		}
+	}
+	for _, file := range writers {
+		if file.slot.IsLost.Load() || file.hasLostWrites() {
+			err = errAttributesAfterLoss
+		} else if handle := file.handle.Load(); file.flags&syscall.O_TRUNC != 0 {
+			return handle, nil
+		} else if handle != nil {
+			writer = handle
+		}
+	}
+	return writer, err
 }
 
 func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {

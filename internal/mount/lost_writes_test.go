@@ -134,3 +134,44 @@ func TestFileThatWasRenamedBeforeItsCloseSurvivesItsDaemon(t *testing.T) {
 		}
 	})
 }
+
+func TestAttributesDoNotFollowLostWrites(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		path, sourceTime := cluster.west+"/file", time.Unix(1e9, 0)
+		writeFile(t, path, []byte("old"))
+		reader, lost := openFile(t, path, os.O_RDONLY), openFile(t, path, os.O_WRONLY)
+		_, err := lost.WriteString("lost")
+		require.NoError(t, err)
+		cluster.Fault(devcluster.Kill, "west-0")
+		require.ErrorIs(t, lost.Chmod(0o666), unix.EIO)
+		require.ErrorIs(t, os.Chtimes(path, sourceTime, sourceTime), unix.EIO)
+		require.NoError(t, os.Chmod(path, 0o600), "a change by path does not describe the writes")
+
+		content, err := readFromStart(reader)
+		require.NoError(t, err)
+		require.Equal(t, "old", string(content))
+		require.ErrorIs(t, reader.Sync(), unix.EIO)
+		require.ErrorIs(t, reader.Sync(), unix.EIO)
+		require.NoError(t, reader.Close())
+
+		repeated := openFile(t, path, os.O_WRONLY|os.O_TRUNC)
+		_, err = repeated.WriteString("new")
+		require.NoError(t, errors.Join(err, repeated.Chmod(0o640), os.Chtimes(path, sourceTime, sourceTime), repeated.Close()))
+		require.ErrorIs(t, lost.Close(), unix.EIO)
+		require.NoError(t, os.Chtimes(path, sourceTime, sourceTime))
+		requireContent(t, cluster.east+"/file", []byte("new"))
+	})
+}
+
+func TestSynchronousWriteSurvivesItsDaemon(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		file := openFile(t, cluster.west+"/log", os.O_WRONLY|os.O_APPEND|os.O_SYNC|visibleCreateFlags)
+		for range 3 {
+			_, err := file.WriteString("saved")
+			require.NoError(t, err)
+			cluster.Fault(devcluster.Kill, "west-0")
+		}
+		require.NoError(t, file.Close())
+		requireContent(t, cluster.east+"/log", []byte("savedsavedsaved"))
+	})
+}

@@ -47,6 +47,8 @@ type mappingState struct {
 	// lease is nil unless it is held. isLeasing is set while runMappingLeases runs.
 	lease     *mappingLease
 	isLeasing bool
+	// leaseEndTime is when the client had every store of the last lease.
+	leaseEndTime time.Time
 	// waiters holds the requests that wait for a lease.
 	waiters []*leaseWaiter
 }
@@ -191,6 +193,8 @@ func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease, f
 // runMappingLeases acquires, holds and returns the lease for as long as requests wait for it.
 func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 	cache, mapping := fileSystem.cache, &node.mapping
+	// The kernel's st_blocks may count holes that stores are about to fill.
+	cache.attributes.expireAttributes(inode)
 	for isNeeded := true; isNeeded; {
 		held, end := context.WithCancel(context.Background())
 		pin, err := fileSystem.inodes.PinWriteLease(context.Background(), fileSystem.aliases.GetInode(inode), end)
@@ -213,7 +217,7 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 		}
 		cache.mu.Lock()
 		isNeeded = len(mapping.waiters) > 0
-		mapping.isLeasing = isNeeded
+		mapping.isLeasing, mapping.leaseEndTime = isNeeded, time.Now()
 		cache.mu.Unlock()
 	}
 }
@@ -322,6 +326,14 @@ func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 		// A store can publish writes to other files without a lock, as SQLite's WAL index does.
 		_ = fileSystem.inodes.CommitBuffered(context.Background()) // It fails only if its context ends.
 	}
+}
+
+// mayHaveStoresSince reports whether attributes of inode that were fetched for identity after startTime may lack stores.
+func (cache *mappingCache) mayHaveStoresSince(inode, identity client.Inode, startTime time.Time) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node := cache.nodes.active[identity]
+	return cache.leases[inode] != nil || node != nil && (node.mapping.isLeasing || node.mapping.leaseEndTime.After(startTime))
 }
 
 func (cache *mappingCache) getMappingLease(node *node) *mappingLease {

@@ -238,6 +238,16 @@ func (file *openFile) confirmOpenLocked() {
 	}
 }
 
+// listOpenFiles returns a copy. Its files can be released at any time.
+func (cache *pageCache) listOpenFiles(inode client.Inode) []*openFile {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if node := cache.nodes.active[inode]; node != nil {
+		return slices.Clone(node.files)
+	}
+	return nil
+}
+
 func (cache *pageCache) hasUnsavedWrites(inode client.Inode) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()

@@ -43,3 +43,18 @@ func TestFallocateAndHoles(t *testing.T) {
 		require.ErrorIs(t, err, unix.ENXIO)
 	})
 }
+
+func TestBlockCountIncludesStores(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		const size = 1 << 20
+		file := openFile(t, cluster.west+"/file", os.O_RDWR|os.O_CREATE)
+		require.NoError(t, file.Truncate(size))
+		require.NoError(t, file.Sync())
+		require.Zero(t, getStatus(t, file.Name()).Blocks)
+		mapFile(t, file, size, unix.PROT_READ|unix.PROT_WRITE)[0] = 1
+		// With this mask, Linux uses cached attributes even after a read.
+		var status unix.Statx_t
+		require.NoError(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BLOCKS, &status))
+		require.Positive(t, status.Blocks)
+	})
+}

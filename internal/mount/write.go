@@ -66,6 +66,8 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 		// RWF_DSYNC and RWF_SYNC arrive as O_DSYNC, and no FSYNC follows a direct write.
 		if err == nil && input.Flags&syscall.O_DSYNC != 0 && file.flags&syscall.O_DSYNC == 0 {
 			err = handler.saveFile(file, handle.Sync)
+		} else if err == nil && file.flags&syscall.O_DSYNC != 0 {
+			handler.recordSave(file)
 		}
 	}
 	if err == nil {
