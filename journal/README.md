@@ -89,6 +89,7 @@ Bugs:
 - [A daemon's death failed the readers of a log](bug-restart-fails-readers.md)
 - [A daemon's death marked a synced file as lost](bug-restart-marks-synced-file.md)
 - [With a full host disk, one daemon death never ended](bug-full-disk-restart-loop.md)
+- [A daemon's death failed listings and direct reads](bug-restart-fails-listings-and-reads.md)
 - [A shell's redirection hides a loss](bug-shell-redirection.md)
 - [`close` changed a ctime that `fstat` had shown](bug-shown-change-time.md)
 - [The failover from a slow node loses unsaved writes of contended files (open)](bug-slow-node-loses-contended-writes.md) (patches: [bug-slow-node-loses-contended-writes](bug-slow-node-loses-contended-writes.patch))

@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 const (
@@ -31,6 +32,7 @@ type openDirectory struct {
 // directoryTable holds the open directories.
 type directoryTable struct {
 	offsetMemory atomic.Int64
+	prefixes     *prefixStore
 
 	mu sync.Mutex
 	// lastNumber starts at random, so that numbers differ from those of previous daemons.
@@ -39,13 +41,15 @@ type directoryTable struct {
 	listings    *simplelru.LRU[uint64, *client.Listing]
 }
 
-func newDirectoryTable() *directoryTable {
+func newDirectoryTable(shared *supervisor.HandleTable) *directoryTable {
 	listings, _ := simplelru.NewLRU[uint64, *client.Listing](maxListingCount, nil) // It fails only for a size below 1.
-	return &directoryTable{lastNumber: rand.Uint64() >> 1, directories: make(map[uint64]*openDirectory), listings: listings}
+	return &directoryTable{prefixes: newPrefixStore(shared), lastNumber: rand.Uint64() >> 1, directories: make(map[uint64]*openDirectory), listings: listings}
 }
 
 func (table *directoryTable) addLocked(number uint64, inode, identity client.Inode) {
-	table.directories[number] = &openDirectory{inode: inode, identity: identity, offsets: offsetTable{totalMemory: &table.offsetMemory}}
+	added := &openDirectory{inode: inode, identity: identity, offsets: offsetTable{totalMemory: &table.offsetMemory}}
+	added.offsets.attachStore(table.prefixes, number)
+	table.directories[number] = added
 }
 
 func (table *directoryTable) isOpenThroughOtherNode(inode, identity client.Inode) bool {
@@ -85,6 +89,7 @@ func (handler *handler) ReleaseDir(input *fuse.ReleaseIn) {
 	delete(table.directories, input.Fh)
 	table.listings.Remove(input.Fh)
 	table.mu.Unlock()
+	defer table.prefixes.removeDirectory(input.Fh)
 	if released != nil {
 		released.mu.Lock()
 		defer released.mu.Unlock()
@@ -92,15 +97,12 @@ func (handler *handler) ReleaseDir(input *fuse.ReleaseIn) {
 	}
 }
 
-// getOpenDirectory returns nil in the middle of a listing that a previous daemon started.
+// getOpenDirectory also continues a listing that a previous daemon started.
 func (handler *handler) getOpenDirectory(input *fuse.ReadIn) (*openDirectory, *client.Listing) {
 	table := handler.directories
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	if table.directories[input.Fh] == nil {
-		if input.Offset != 0 {
-			return nil, nil
-		}
 		table.addLocked(input.Fh, handler.getInode(input.NodeId), handler.cache.getIdentity(input.NodeId))
 	}
 	directory := table.directories[input.Fh]
@@ -130,9 +132,6 @@ func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, a
 		return fuse.OK
 	}
 	directory, listing := handler.getOpenDirectory(input)
-	if directory == nil {
-		return fuse.EIO
-	}
 	directory.mu.Lock()
 	defer directory.mu.Unlock()
 	afterName, isKnown := directory.offsets.decodeOffset(input.Offset)

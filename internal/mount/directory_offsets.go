@@ -27,6 +27,8 @@ const (
 type offsetTable struct {
 	// totalMemory is shared by the tables of a mount.
 	totalMemory *atomic.Int64
+	// recordPrefix, if not nil, is called for each new prefix.
+	recordPrefix func(number uint64, prefix string)
 	// prefixes holds the prefixes from number forgottenCount+1 on.
 	prefixes       []string
 	forgottenCount uint64
@@ -60,6 +62,10 @@ func (table *offsetTable) addPrefix(prefix string) (number uint64) {
 	if number = table.numbers[prefix]; number != 0 {
 		return number
 	}
+	return table.appendPrefix(prefix)
+}
+
+func (table *offsetTable) appendPrefix(prefix string) (number uint64) {
 	if table.numbers == nil {
 		table.numbers = map[string]uint64{}
 	}
@@ -67,10 +73,23 @@ func (table *offsetTable) addPrefix(prefix string) (number uint64) {
 	table.prefixes = append(table.prefixes, prefix)
 	number = table.forgottenCount + uint64(len(table.prefixes))
 	table.numbers[prefix] = number
+	if table.recordPrefix != nil {
+		table.recordPrefix(number, prefix)
+	}
 	if table.totalMemory.Add(prefixOverhead+int64(len(prefix))) > maxPrefixMemory && len(table.prefixes) > minPrefixCount {
 		table.forgetOldest()
 	}
 	return number
+}
+
+// attachStore restores the prefixes that previous daemons have left for handle, and mirrors the later ones.
+func (table *offsetTable) attachStore(store *prefixStore, handle uint64) {
+	var inherited []string
+	inherited, table.forgottenCount = store.listPrefixes(handle)
+	for _, prefix := range inherited {
+		table.appendPrefix(prefix)
+	}
+	table.recordPrefix = func(number uint64, prefix string) { store.addPrefix(handle, number, prefix) }
 }
 
 func (table *offsetTable) forgetOldest() {

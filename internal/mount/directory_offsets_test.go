@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 func TestOffsetSeparatesANameFromTheNext(t *testing.T) {
@@ -61,4 +63,37 @@ func TestOldestOffsetsAreForgottenPastTheMemoryLimit(t *testing.T) {
 		_, isKnown := table.decodeOffset(offset)
 		require.Equal(t, index > 0, isKnown)
 	}
+}
+
+func TestNextDaemonDecodesMirroredOffsetsAndReusesNoNumber(t *testing.T) {
+	shared := newTestTable(t)
+	openTable := func(store *prefixStore, handle uint64) *offsetTable {
+		table := &offsetTable{totalMemory: new(atomic.Int64)}
+		table.attachStore(store, handle)
+		return table
+	}
+	formatName := func(index int) string { return fmt.Sprintf("%06d-name", index) }
+	const replacedCount = 10
+	store := newPrefixStore(shared)
+	otherOffset := openTable(store, 1).encodeOffset("other-name", "")
+	table := openTable(store, 2)
+	var offsets []uint64
+	for index := range supervisor.MaxNamePrefixCount - 1 + replacedCount {
+		offsets = append(offsets, table.encodeOffset(formatName(index), ""))
+	}
+
+	store = newPrefixStore(shared)
+	table = openTable(store, 2)
+	require.NotContains(t, offsets, table.encodeOffset("zzzzzz-name", ""))
+	for index, offset := range offsets {
+		afterName, isKnown := table.decodeOffset(offset)
+		require.Equal(t, index >= replacedCount, isKnown)
+		require.True(t, !isKnown || afterName == formatName(index))
+	}
+	store.removeDirectory(2)
+
+	store = newPrefixStore(shared)
+	require.Len(t, store.freeIndexes, supervisor.MaxNamePrefixCount-1)
+	afterName, _ := openTable(store, 1).decodeOffset(otherOffset)
+	require.Equal(t, "other-name", afterName)
 }

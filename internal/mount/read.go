@@ -14,6 +14,8 @@ import (
 
 var errStopping = fmt.Errorf("the mount daemon is exiting: %w", syscall.EIO)
 
+var errResumedIntoMapping = fmt.Errorf("the buffer of the read may be in mapped pages that a restart of the daemon has dropped: %w", syscall.ECONNABORTED)
+
 // readResult is a prefix of the reply buffer. Unlike fuse.ReadResultData, go-fuse does not copy it.
 type readResult []byte
 
@@ -37,6 +39,9 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 		handler.cache.mappings.noteFillCaller(&handler.reply, &file.node.mapping)
 	} else {
 		handler.cache.mappings.beginDirectRead(&handler.reply, content.NewRange(input.Offset, len(buffer)))
+		if direct := handler.reply.directRead; handler.isResumed && (len(direct.listMappedBuffers()) > 0 || !direct.pinned.IsComplete) {
+			return nil, getStatus(errResumedIntoMapping)
+		}
 		if err := handler.cache.mappings.prepareDirectRead(handler.ctx, handler.reply.directRead); err != nil {
 			return nil, getStatus(err)
 		}

@@ -101,7 +101,9 @@ func (server *server) runWorker(worker *worker, hasRequest bool) {
 	header := (*fuse.InHeader)(unsafe.Pointer(&worker.input[0]))
 	if hasRequest {
 		copy(worker.input, prefix)
+		worker.isResumed = true
 		server.serveRequest(worker, header, int(header.Length))
+		worker.isResumed = false
 	}
 	for isReader := false; isReader || server.becomeReader(worker); {
 		isReader = true
