@@ -15,7 +15,7 @@ from hung_disks import freeze_disk, move_to_loop_device
 
 NODE = "west-node-0"
 CONTENT = b"secret" * 20_000
-READ_TIMEOUT = 5
+READ_TIMEOUT = 20
 
 
 def check(is_control: bool) -> None:

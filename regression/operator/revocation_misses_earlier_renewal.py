@@ -30,6 +30,8 @@ def check(is_control: bool) -> None:
         if not can_save(earlier):
             raise RuntimeError("the earlier renewal is refused before its revocation")
         cluster.run_kivo("cert", "revoke", "web")
+        if can_save(issued):
+            raise PromiseBroken("a refusal of the latest renewal", "a saved file")
         shutil.rmtree(issued.parent)
         if can_save(earlier):
             raise PromiseBroken("a refusal of the earlier renewal", "a saved file")

@@ -67,6 +67,7 @@ func TestVersionRisesOnlyByFinalizationOnEveryNode(t *testing.T) {
 		}
 		getWarnings := func() string { return strings.Join(cluster.GetStatus().Warnings, "\n") }
 		_, err := finalizeUpgrade(t, cluster)
+		require.ErrorContains(t, err, "no node of the new build answers")
 		require.ErrorContains(t, err, "west-node-1 runs build")
 
 		cluster.SetSupportedVersion("all", latest)

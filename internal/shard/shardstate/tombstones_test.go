@@ -8,6 +8,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 func (f *fixture) expireAndRejoin() {
@@ -47,5 +48,20 @@ func TestOnlyARemovalInItsDirectoryRefusesAnAcceptedCreate(t *testing.T) {
 		entry := f.newChange(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})
 		entry.GetOperation().AcceptanceIndex = acceptanceIndex
 		require.EqualValues(t, expected, f.apply(entry).Operation.GetNamespace().GetErrno(), history)
+	}
+}
+
+func TestOnlyVersion4KeepsTombstonesWhileARegionIsExpired(t *testing.T) {
+	const region = 2
+	for version, expected := range map[volume.ClusterVersion]int{volume.ClusterVersion4: 1, volume.ClusterVersion5: 0} {
+		f := newFixtureOfVersion(t, version)
+		expire := &metapb.Expire{Region: region, LastRenewalIndex: f.state.Regions.Get(region).LastRenewalIndex}
+		f.apply(&metapb.LogEntry{Kind: &metapb.LogEntry_Expire{Expire: expire}})
+		require.Zero(t, f.changeEntry("name", f.createInRoot("name", false), 0))
+		f.endTombstonePeriod()
+		f.endTombstonePeriod()
+		tombstoneCount := 0
+		f.store.Scan([]byte{0x5f, 0}, []byte{0x60}, func(_, _ []byte) bool { tombstoneCount++; return true })
+		require.Equal(t, expected, tombstoneCount, "version %d", version)
 	}
 }
