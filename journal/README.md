@@ -478,6 +478,8 @@ Bugs:
 - [Verification](verification.md)
 - [A simulation that replays from a seed](simulation.md)
 - [Which test guards which guarantee](guarantees-and-tests.md)
+- [What the checkers accept](verify-excuses.md)
+- [Review of the tests that version 5 changed](changed-tests-version-5.md)
 - [Delays and partitions in the dev cluster](dev-cluster.md)
 - [Mount tests on another kernel](guest.md)
 - [A cheap load generator and proxy](load-generator.md)

@@ -1,0 +1,38 @@
+# Review of the tests that version 5 changed
+
+A model that wrote none of the changes read every existing test, script, model and checker that differs from release `272df086`, and each reproducer that changed on its way into `regression/`.
+The rule: no limit, timing, workload or seed changes to make a test pass, and a replacement is as strict. [What the checkers accept](verify-excuses.md) is a separate list.
+
+## Repaired
+
+| Test | What it had lost | Repair |
+|---|---|---|
+| `hung_disk_serves_revoked_certificate`, and its cut-off variant | It waited 5 s for a forbidden read, not 20 s | 20 s again |
+| `revocation_misses_earlier_renewal` | The assertion that the latest renewal is refused too | Restored |
+| `TestCreateThatOutlastsTheTombstonesIsRefused` | That tombstones stay while a region is expired. Logs of version 4 still have that rule | `TestOnlyVersion4KeepsTombstonesWhileARegionIsExpired` |
+| `TestVersionRisesOnlyByFinalizationOnEveryNode` | The kind of its first error, which has changed on purpose | It requires the new message |
+| `owned_lands_after`, `owned_overwrites_linked`, and the two `data/buffered_create_*` scripts behind them | Their trigger. A write now waits for its create, so the pause delays none, and the other mount always gets `EEXIST`. `owned_overwrites_linked` already did on `272df086` | `late_create_undoes_later_change` delays creates by a partition. On a build without the check of tombstones it fails, and both `*_lands_after*` scripts pass. The old scripts stay |
+
+## Weaker, and not repaired
+
+| Test | Change |
+|---|---|
+| `file_with_content_is_unreadable_after_loss` | It read at once, and now polls for 30 s. The manual was widened to match: a never saved file with content is refused too. So the reported behaviour remains for 20 s |
+| The audit of `kivo verify` | It starts 30 s after the mount answers, so it no longer sees a stale answer right after the last fault. `mayRefuseUnsavedFile` now also covers a failed `open`, and that case of its test was inverted. The audit is otherwise much stricter |
+| `hidden_caller_detaches_mount_on_hard_link` | It left `limits.txt` with a wait of 6 s after the restart, instead of 3 s after the kill. The variant without a wait is still listed, so nothing is hidden |
+| `open_files_make_sendfile_miss_save` | It waits up to 30 s for an idle daemon, not 5 s, before the saves. It then reads at once, not after 1 s, and requires idleness |
+| `sparse_tar_archives_zeros_for_mapped_stores` | It accepts tar's status 1 with "file changed as we read it". The reproducer required 0 |
+| `rename_after_lost_create_succeeds` | Unchanged, and its assertion is reached, but PHP now stops at the failed write, so no rename runs. With that error ignored, the case is the open `ignored_write_error_publishes_a_part` |
+| `upgradetest`: `verifyUnderFaults` | It runs the previous release's `kivo verify`. That is as strict as before, but no mount gets the new `agreement` check under faults there |
+| The mark `slow` | CI skips those scripts of open bugs, so it notices neither a fix nor a script that has stopped working |
+
+## Accepted
+
+- The 15 deleted scripts of `regression/creates`, `placeholders_test.go`, most of `lost_creates_test.go` and `lost_creates.pml`: their mechanisms are gone, and [their faults are replaced](first-write.md#replaced-scripts) by scripts that cannot pass without their trigger.
+- The tests of mounts and clusters of version 3, which are now refused. The archives of versions 1 to 3 are still read whole, after a finalization.
+- `TestAttributesSetWhileWritingSurviveClose` (4 commits, not 2) and `TestOnlyAStatAfterAWriteAddsACommit` (an `fchmod` that adds access): the cost of a fix, with `access_removal_test.go` for the other case.
+- `TestEqualAttributesProveNoLink`, the stripped component in `TestEveryFormatYieldsTheSameTree`, and the ctime in `TestBackgroundChangeTimeNeverGoesBack`: the old expectations were the bugs.
+- `acceptance.pml` follows the rule of version 5. The simulation's linearizability check and its uploads are stricter. The shard's checker skips only watch requests, which no earlier test there sent.
+- The other reproducers changed only in wording, in shared setup, or to a stricter assertion.
+- No script of `regression/programs` was found to lose its trigger. The uploads of PHP use `O_EXCL`. Of those with a plain create, four were run with a trace of `close`, and each still lost its writes.
+  They do not require that, so they would pass if a write were committed before the kill.
