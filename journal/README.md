@@ -451,6 +451,7 @@ Bugs:
 
 ## Performance and scale
 
+- [What the fixes of version 5 cost](costs-of-version-5.md)
 - [Following the bottleneck at peak load](scale.md)
 - [What starts the spool's backlog](peak-backlog.md)
 - [The tail at a load that one machine holds](tail-latency.md)
