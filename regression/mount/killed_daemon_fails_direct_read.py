@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from devcluster import DevCluster, PromiseBroken, run_script
 
-RECORDS = b"record\n" * 20_000
+RECORDS = b"record\n" * 10_000
+RECORDS_OFFSET = len(b"header\nearlier\n")
 
 
 def check(is_control: bool) -> None:
@@ -21,7 +22,10 @@ def check(is_control: bool) -> None:
         descriptors = []
         for name in ("first", "second"):
             (cluster.west / name).write_bytes(b"header\n")
-            descriptors.append(os.open(cluster.east / name, os.O_RDONLY | os.O_DIRECT))
+            with open(cluster.west / name, "ab") as log:
+                log.write(b"earlier\n")
+            # The mount reads an appended file directly, so the kernel sends no GETATTR before the READ.
+            descriptors.append(os.open(cluster.east / name, os.O_RDONLY))
             with open(cluster.west / name, "ab") as log:
                 log.write(RECORDS)
         (cluster.east / "table").write_bytes(bytes(len(RECORDS)))
@@ -30,8 +34,8 @@ def check(is_control: bool) -> None:
         mapping[0] = 1
         cluster.inject_fault("delay", "east-0", "2s")
         with ThreadPoolExecutor(2) as executor:
-            private_read = executor.submit(os.pread, descriptors[0], len(RECORDS), 7)
-            mapped_read = executor.submit(os.preadv, descriptors[1], [mapping], 7)
+            private_read = executor.submit(os.pread, descriptors[0], len(RECORDS), RECORDS_OFFSET)
+            mapped_read = executor.submit(os.preadv, descriptors[1], [mapping], RECORDS_OFFSET)
             time.sleep(0.5)
             assert not private_read.done() and not mapped_read.done(), "a read does not wait for the network"
             if not is_control:
