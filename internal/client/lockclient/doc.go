@@ -23,9 +23,10 @@
 //     commit its buffered changes, in all files. They fail if the lock, or a change of any file on the mount, was lost while the lock
 //     was held. An unlock releases the lock all the same. Unlinking, renaming or replacing a locked file commits too, because the next
 //     holder locks a new file. A close commits the changes of other files that preceded its start.
-//   - Order. Requests are granted in order of arrival in the log. When a mount gets its turn, the processes that were waiting on it
-//     run, and later ones queue again. A reader, also a non-blocking one, yields to an earlier waiting writer for 1 s, and then
-//     overtakes it. A wait that a signal interrupts keeps its position if it is repeated within 0.1 s.
+//   - Order. Requests are granted in order of arrival in the log. Each keeps one position, also while it waits for a process of its
+//     own mount. A request that no holder blocks, such as a reader behind a waiting writer, yields for 1 s and then overtakes, also if
+//     it is non-blocking. One whose owner has a lock on the file overtakes at once. A wait that a signal interrupts keeps its position
+//     if it is repeated within 0.1 s.
 //   - Non-blocking requests fail only while a process holds a conflicting lock. Only its mount knows that, so they wait for a silent
 //     mount until its session ends. F_GETLK does the same, and locks nothing.
 //   - Deadlocks are not detected: there is no EDEADLK. A signal interrupts the wait.

@@ -111,11 +111,13 @@ func (log *logState) isQueueUpdateDue(requests []*metapb.LockRequest, now time.T
 }
 
 // buildOperation returns the operation that is due, or nil. The caller passes it to startOperation.
-func (log *logState) buildOperation(requests []*metapb.LockRequest, refusals []*metapb.LockRefusal, now time.Time) *metapb.LockOperation {
+func (log *logState) buildOperation(requests []*metapb.LockRequest, refusals []*metapb.LockRefusal, needsPosition bool, now time.Time) *metapb.LockOperation {
 	if len(log.inFlight) >= maxInFlightCount || now.Before(log.retryTime) {
 		return nil
 	}
-	if len(log.unsentDowngrades) == 0 && len(refusals) == 0 && !log.isQueueUpdateDue(requests, now) {
+	// An answer in flight may bring the range, and with it a position.
+	isPositionDue := needsPosition && len(log.inFlight) == 0
+	if len(log.unsentDowngrades) == 0 && len(refusals) == 0 && !isPositionDue && !log.isQueueUpdateDue(requests, now) {
 		return nil
 	}
 	count := min(len(log.unsentDowngrades), posix.MaxLockRangeCount)

@@ -404,7 +404,7 @@ func (manager *Manager) deleteTableLocked(table *table) {
 // submitLocked sends an operation after the table's earlier ones. onDone, if set, runs
 // once under the mutex, when the result or the failure is in the table.
 func (manager *Manager) submitLocked(table *table, operation *metapb.LockOperation, onDone func()) {
-	session := manager.mu.session
+	session, lastRequestID := manager.mu.session, manager.mu.lastRequestID
 	operation.Inode, operation.Kind, operation.ClientId = uint64(table.target.Inode), table.target.Kind, manager.mu.clientID
 	enrolling := manager.startEnrollingLocked(table, operation)
 	message := table.log.startOperation(operation)
@@ -414,6 +414,7 @@ func (manager *Manager) submitLocked(table *table, operation *metapb.LockOperati
 		}
 		if session == manager.mu.session && session.Err() == nil {
 			if table.log.finishOperation(message, err == nil, time.Now()); err == nil {
+				table.assignPositions(lastRequestID, result.GetView().GetVersion())
 				table.acceptView(result.GetView())
 			} else {
 				manager.config.Logger.Error("lock operation failed", "inode", table.target.Inode, "error", err)

@@ -63,8 +63,9 @@ type request struct {
 	arrivalTime time.Time
 	// interruptTime is zero unless the caller has stopped waiting. The request cannot be granted then.
 	interruptTime time.Time
-	// hasPriority is set if the request may be granted ahead of other sessions'
-	// waiters: it preceded them, or was waiting when the log granted its range.
+	// position orders the request among those of all sessions; see metapb.LockWaiter. It is 0 until it is known, and then constant.
+	position uint64
+	// hasPriority is set if the request may be granted ahead of other sessions' waiters; see updatePriorities.
 	hasPriority  bool
 	wasUncovered bool
 
@@ -207,13 +208,7 @@ func (table *table) isBlockedLocally(index int, now time.Time) bool {
 		return true
 	}
 	return waiting.isBlocking && !table.mayOvertake(waiting, now) && slices.ContainsFunc(table.requests[:index], func(earlier *request) bool {
-		return earlier.owner.ID != waiting.owner.ID && !earlier.isTest && earlier.target.ConflictsWith(waiting.target)
-	})
-}
-
-func (table *table) isContended(target lockrange.Range) bool {
-	return slices.ContainsFunc(table.log.getView().GetContenders(), func(contender *metapb.LockWaiter) bool {
-		return lockrange.Decode(contender.GetRequest().GetRange()).ConflictsWith(target)
+		return earlier.precludes(waiting)
 	})
 }
 
@@ -223,18 +218,14 @@ func (table *table) isContended(target lockrange.Range) bool {
 // Under contention, unused ranges go back to the log before requests that are
 // without priority are considered, so local processes cannot starve another client.
 func (table *table) reconcile(now time.Time) *metapb.LockOperation {
-	for _, request := range table.requests {
-		isCovered := table.log.usable.Covers(request.target)
-		request.hasPriority = isCovered && (request.hasPriority || request.wasUncovered || !table.isContended(request.target))
-		request.wasUncovered = !isCovered
-	}
+	table.updatePriorities(now)
 	table.grantRequests(now, func(request *request) bool { return request.hasPriority })
 	table.returnUnusedRanges(now)
 	table.grantRequests(now, func(request *request) bool {
 		return table.mayOvertake(request, now) && table.log.usable.Covers(request.target)
 	})
 	table.refuseNonblockingRequests()
-	return table.log.buildOperation(table.listLogRequests(now), table.listRefusals(), now)
+	return table.log.buildOperation(table.listLogRequests(now), table.listRefusals(), table.needsPosition(), now)
 }
 
 func (table *table) grantRequests(now time.Time, isEligible func(*request) bool) {
@@ -286,6 +277,10 @@ func (table *table) returnUnusedRanges(now time.Time) {
 		log.usable.Lower(excess)
 		log.deferredDowngrades = append(log.deferredDowngrades, excess)
 	}
+	for _, request := range table.requests {
+		// The next view may hold the range again, and that is the request's turn.
+		request.wasUncovered = !log.usable.Covers(request.target)
+	}
 	if table.isMapping() {
 		// Its file was saved before the release, and writing back another mapping of it would wait for this table.
 		log.admitDowngrades(len(log.deferredDowngrades))
@@ -325,7 +320,7 @@ func (table *table) listLogRequests(now time.Time) (requests []*metapb.LockReque
 		if !table.log.usable.Covers(request.target) && !table.isBlockedLocally(index, now) && !isPremature() {
 			requests = append(requests, &metapb.LockRequest{
 				Id: request.id, Range: request.target.Encode(), IsNonblocking: !request.isBlocking, MayOvertake: table.mayOvertake(request, now),
-				IsTest: request.isTest, ConfirmsTakeover: true,
+				IsTest: request.isTest, ConfirmsTakeover: true, Position: request.position, IsFirstLock: table.owners[request.owner.ID] == nil,
 			})
 		}
 	}

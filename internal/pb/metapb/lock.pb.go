@@ -199,8 +199,13 @@ type LockRequest struct {
 	// If the grant would keep an ended session's client from reclaiming, it waits for an operation of the
 	// requesting session, which proves that its client is still there. Since cluster version 3.
 	ConfirmsTakeover bool `protobuf:"varint,6,opt,name=confirms_takeover,json=confirmsTakeover,proto3" json:"confirms_takeover,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The LockWaiter.position at which the request joins the queue, or 0 for its end. A client that holds the range needs no
+	// operation for one: it takes twice the version of its view, plus 1. Since cluster version 5.
+	Position uint64 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
+	// The requesting process has no lock on the file, so the request is no conversion. Since cluster version 5.
+	IsFirstLock   bool `protobuf:"varint,8,opt,name=is_first_lock,json=isFirstLock,proto3" json:"is_first_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockRequest) Reset() {
@@ -275,12 +280,28 @@ func (x *LockRequest) GetConfirmsTakeover() bool {
 	return false
 }
 
+func (x *LockRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *LockRequest) GetIsFirstLock() bool {
+	if x != nil {
+		return x.IsFirstLock
+	}
+	return false
+}
+
 type LockWaiter struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Request *LockRequest           `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The region that proposed the request. Since cluster version 2.
-	Region        uint32 `protobuf:"varint,3,opt,name=region,proto3" json:"region,omitempty"`
+	Region uint32 `protobuf:"varint,3,opt,name=region,proto3" json:"region,omitempty"`
+	// The order of arrival: the request's position, or else twice the version of the operation that queued it. 0 before cluster version 5.
+	Position      uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +353,13 @@ func (x *LockWaiter) GetRequest() *LockRequest {
 func (x *LockWaiter) GetRegion() uint32 {
 	if x != nil {
 		return x.Region
+	}
+	return 0
+}
+
+func (x *LockWaiter) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
 	}
 	return 0
 }
@@ -1176,19 +1204,22 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\tLockRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12'\n" +
-	"\x04mode\x18\x03 \x01(\x0e2\x13.kivo.meta.LockModeR\x04mode\"\xd9\x01\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x13.kivo.meta.LockModeR\x04mode\"\x99\x02\n" +
 	"\vLockRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05range\x18\x02 \x01(\v2\x14.kivo.meta.LockRangeR\x05range\x12%\n" +
 	"\x0eis_nonblocking\x18\x03 \x01(\bR\risNonblocking\x12!\n" +
 	"\fmay_overtake\x18\x04 \x01(\bR\vmayOvertake\x12\x17\n" +
 	"\ais_test\x18\x05 \x01(\bR\x06isTest\x12+\n" +
-	"\x11confirms_takeover\x18\x06 \x01(\bR\x10confirmsTakeover\"p\n" +
+	"\x11confirms_takeover\x18\x06 \x01(\bR\x10confirmsTakeover\x12\x1a\n" +
+	"\bposition\x18\a \x01(\x04R\bposition\x12\"\n" +
+	"\ris_first_lock\x18\b \x01(\bR\visFirstLock\"\x8c\x01\n" +
 	"\n" +
 	"LockWaiter\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.kivo.meta.LockRequestR\arequest\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\rR\x06region\"\xde\x01\n" +
+	"\x06region\x18\x03 \x01(\rR\x06region\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xde\x01\n" +
 	"\vLockRefusal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +

@@ -71,7 +71,11 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 		}
 		requests = nil
 	}
-	table.replaceRequests(session, ctx.Region, requests)
+	var lastPosition uint64
+	if len(requests) > 0 && ctx.Version.HasLockPositions() {
+		lastPosition = 2 * (readNumber(store, []byte{versionKey}) + 1)
+	}
+	table.replaceRequests(session, ctx.Region, requests, lastPosition)
 	table.grantWaiters(ctx, session)
 	// Repeating a request repeats the recall, which recovers from a lost event.
 	table.markBlockersChanged(session)
@@ -86,7 +90,7 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 func PurgeSession(ctx Context, store kv.Writer, session volume.SessionID) {
 	for _, id := range listSessionTables(store, session) {
 		table := loadTable(store, id)
-		table.replaceRequests(session, ctx.Region, nil)
+		table.replaceRequests(session, ctx.Region, nil, 0)
 		holder := table.abandonHolder(session)
 		table.grantWaiters(ctx, session)
 		table.notifyChanged(saveTable(store, table), session, ctx.Notify)

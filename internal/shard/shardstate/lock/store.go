@@ -47,11 +47,16 @@ func encodeSessionKey(session volume.SessionID, id tableID) []byte {
 	return appendTableID(encodeNumberKey(sessionPrefix, uint64(session)), id)
 }
 
-func incrementCounter(store kv.Writer, key byte) uint64 {
-	count := uint64(1)
-	if value, isFound := store.Get([]byte{key}); isFound {
-		count += binary.BigEndian.Uint64(value)
+// readNumber returns 0 if key is absent.
+func readNumber(store kv.Reader, key []byte) uint64 {
+	if value, isFound := store.Get(key); isFound {
+		return binary.BigEndian.Uint64(value)
 	}
+	return 0
+}
+
+func incrementCounter(store kv.Writer, key byte) uint64 {
+	count := readNumber(store, []byte{key}) + 1
 	store.Set([]byte{key}, binary.BigEndian.AppendUint64(nil, count))
 	return count
 }

@@ -1,7 +1,9 @@
 package lock
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
@@ -160,7 +162,8 @@ func (table *table) refuseNonblocking(actor *holder, refusal *metapb.LockRefusal
 	}
 }
 
-func (table *table) replaceRequests(session volume.SessionID, region volume.Region, requests []*metapb.LockRequest) {
+// replaceRequests keeps the waiters in order of position. lastPosition is that of a request without one, or 0 before cluster version 5.
+func (table *table) replaceRequests(session volume.SessionID, region volume.Region, requests []*metapb.LockRequest, lastPosition uint64) {
 	unqueued := make(map[uint64]*metapb.LockRequest, len(requests))
 	for _, request := range requests {
 		unqueued[request.GetId()] = request
@@ -178,8 +181,11 @@ func (table *table) replaceRequests(session volume.SessionID, region volume.Regi
 		if unqueued[request.GetId()] != request {
 			continue
 		}
-		if waiter := (&metapb.LockWaiter{Session: uint64(session), Request: request, Region: uint32(region)}); len(table.waiters) < posix.MaxLockWaiterCount {
-			table.waiters = append(table.waiters, waiter)
+		position := min(cmp.Or(request.GetPosition(), lastPosition), lastPosition)
+		waiter := &metapb.LockWaiter{Session: uint64(session), Request: request, Region: uint32(region), Position: position}
+		if len(table.waiters) < posix.MaxLockWaiterCount {
+			index := sort.Search(len(table.waiters), func(index int) bool { return table.waiters[index].GetPosition() > position })
+			table.waiters = slices.Insert(table.waiters, index, waiter)
 		} else {
 			table.refuseWaiter(waiter)
 		}
@@ -192,7 +198,8 @@ func (table *table) replaceRequests(session volume.SessionID, region volume.Regi
 func (table *table) grantWaiters(ctx Context, actor volume.SessionID) {
 	hasVersion3 := ctx.Version >= volume.ClusterVersion3
 	isTest := func(waiter *metapb.LockWaiter) bool { return hasVersion3 && waiter.GetRequest().GetIsTest() }
-	var remaining []*metapb.LockWaiter
+	// unconfirmed is the part of remaining that waits only for an operation of its session.
+	var remaining, unconfirmed []*metapb.LockWaiter
 	for _, waiter := range table.waiters {
 		if slices.ContainsFunc(table.holders, func(holder *holder) bool { return holder.blocks(waiter) }) {
 			remaining = append(remaining, waiter)
@@ -202,6 +209,11 @@ func (table *table) grantWaiters(ctx Context, actor volume.SessionID) {
 		isBehind := func(earlier *metapb.LockWaiter) bool {
 			return earlier.GetSession() != waiter.GetSession() && !isTest(earlier) && getWaiterRange(earlier).ConflictsWith(target)
 		}
+		// A first lock must wait for its own session's conflicting range, like an earlier request that this range blocks.
+		sharesBlocker := func(earlier *metapb.LockWaiter) bool {
+			_, hasConflict := grantee.ranges.FindConflict(target)
+			return hasConflict && waiter.GetRequest().GetIsFirstLock() && isBehind(earlier) && grantee.blocks(earlier)
+		}
 		switch {
 		case isTest(waiter):
 			table.refuseWaiter(waiter).IsFree = true
@@ -209,8 +221,9 @@ func (table *table) grantWaiters(ctx Context, actor volume.SessionID) {
 			grantee.isChanged = true
 		case hasVersion3 && waiter.GetRequest().GetConfirmsTakeover() && grantee.session != actor && table.isTakeover(target):
 			// The fault that ended the holder's session may have cut off the waiter too.
-			remaining = append(remaining, waiter)
-		case !waiter.GetRequest().GetMayOvertake() && slices.ContainsFunc(remaining, isBehind):
+			remaining, unconfirmed = append(remaining, waiter), append(unconfirmed, waiter)
+		case ctx.Version.HasLockPositions() && (slices.ContainsFunc(unconfirmed, isBehind) || slices.ContainsFunc(remaining, sharesBlocker)),
+			!waiter.GetRequest().GetMayOvertake() && slices.ContainsFunc(remaining, isBehind):
 			remaining = append(remaining, waiter)
 		case table.countRanges() >= posix.MaxLockRangeCount:
 			table.refuseWaiter(waiter)
