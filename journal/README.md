@@ -153,6 +153,7 @@ Bugs:
 - [Three limits of lost locks and mappings that remain](bug-limits-of-lost-locks.md)
 - [A lock outlived its close](bug-lock-outlives-close.md)
 - [Later lock requests overtook earlier ones](bug-lock-order.md)
+- [A partition lost the locks beyond a count](bug-abandoned-lock-ring.md)
 - [Many open files stalled all locks](bug-lock-refresh-stall.md)
 - [Queries, non-blocking readers and signals starved a lock waiter](bug-lock-starvation.md)
 - [A daemon restart failed a lock wait, and PHP continued without the lock](bug-lock-wait-at-restart.md)

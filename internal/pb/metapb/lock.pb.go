@@ -862,9 +862,11 @@ type LockHolder struct {
 	// Sorted and disjoint.
 	Ranges []*LockRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The session has ended. Its ranges block no request, and remain so that its client can reclaim them.
-	IsAbandoned   bool `protobuf:"varint,4,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAbandoned bool `protobuf:"varint,4,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	// The time of the entry that abandoned it. 0 before cluster version 5.
+	AbandonUnixNanoseconds int64 `protobuf:"fixed64,5,opt,name=abandon_unix_nanoseconds,json=abandonUnixNanoseconds,proto3" json:"abandon_unix_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LockHolder) Reset() {
@@ -923,6 +925,13 @@ func (x *LockHolder) GetIsAbandoned() bool {
 		return x.IsAbandoned
 	}
 	return false
+}
+
+func (x *LockHolder) GetAbandonUnixNanoseconds() int64 {
+	if x != nil {
+		return x.AbandonUnixNanoseconds
+	}
+	return 0
 }
 
 // LockDelegation is the stored right of one generation to let its clients lock, without the log, the files that were created in a directory.
@@ -1265,13 +1274,14 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\x04view\x18\x03 \x01(\v2\x13.kivo.meta.LockViewR\x04view\"m\n" +
 	"\tLockTable\x12/\n" +
 	"\aholders\x18\x01 \x03(\v2\x15.kivo.meta.LockHolderR\aholders\x12/\n" +
-	"\awaiters\x18\x02 \x03(\v2\x15.kivo.meta.LockWaiterR\awaiters\"\x94\x01\n" +
+	"\awaiters\x18\x02 \x03(\v2\x15.kivo.meta.LockWaiterR\awaiters\"\xce\x01\n" +
 	"\n" +
 	"LockHolder\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x04R\bclientId\x12,\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x14.kivo.meta.LockRangeR\x06ranges\x12!\n" +
-	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\"\xf9\x01\n" +
+	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\x128\n" +
+	"\x18abandon_unix_nanoseconds\x18\x05 \x01(\x10R\x16abandonUnixNanoseconds\"\xf9\x01\n" +
 	"\x0eLockDelegation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
 	"\n" +

@@ -276,6 +276,7 @@ func (m *LockHolder) CloneVT() *LockHolder {
 	r.Session = m.Session
 	r.ClientId = m.ClientId
 	r.IsAbandoned = m.IsAbandoned
+	r.AbandonUnixNanoseconds = m.AbandonUnixNanoseconds
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*LockRange, len(rhs))
 		for k, v := range rhs {
@@ -1097,6 +1098,12 @@ func (m *LockHolder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AbandonUnixNanoseconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbandonUnixNanoseconds))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.IsAbandoned {
 		i--
 		if m.IsAbandoned {
@@ -1647,6 +1654,9 @@ func (m *LockHolder) SizeVT() (n int) {
 	}
 	if m.IsAbandoned {
 		n += 2
+	}
+	if m.AbandonUnixNanoseconds != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3556,6 +3566,16 @@ func (m *LockHolder) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsAbandoned = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonUnixNanoseconds", wireType)
+			}
+			m.AbandonUnixNanoseconds = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonUnixNanoseconds = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -72,7 +72,7 @@ func (apply *application) purgeSession(session volume.SessionID) {
 }
 
 func (apply *application) newLockContext() lock.Context {
-	context := lock.Context{Version: apply.Version, HasInode: apply.hasInode, Notify: apply.notifyLockEvent}
+	context := lock.Context{Version: apply.Version, Time: apply.getTime(), HasInode: apply.hasInode, Notify: apply.notifyLockEvent}
 	if apply.Version >= volume.ClusterVersion2 {
 		context.Region, context.OnGrant = apply.origin, apply.followLockGrant
 	}

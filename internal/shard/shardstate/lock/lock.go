@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
@@ -18,8 +19,10 @@ import (
 const (
 	// maxSplitRangeCount reserves capacity for downgrades, which can split a range of a full table.
 	maxSplitRangeCount = 2 * posix.MaxLockRangeCount
-	// maxAbandonedHolderCount bounds the ended sessions that can reclaim from one table. The oldest is dropped.
+	// maxAbandonedHolderCount bounds the ended sessions that can reclaim from one table, which only readers can reach.
+	// The oldest is dropped, but not within minAbandonedTime.
 	maxAbandonedHolderCount = 1024
+	minAbandonedTime        = 10 * time.Minute
 )
 
 // Notify delivers an event to a session, if it is attached to this replica.
@@ -28,6 +31,8 @@ type Notify func(session volume.SessionID, event *metapb.LockEvent)
 // Context holds the inputs of Apply that are outside the lock tables.
 type Context struct {
 	Version volume.ClusterVersion
+	// Time is that of the entry.
+	Time time.Time
 	// HasInode reports whether the shard stores the inode, with or without a link.
 	HasInode func(volume.InodeID) bool
 	Notify   Notify
@@ -91,10 +96,10 @@ func PurgeSession(ctx Context, store kv.Writer, session volume.SessionID) {
 	for _, id := range listSessionTables(store, session) {
 		table := loadTable(store, id)
 		table.replaceRequests(session, ctx.Region, nil, 0)
-		holder := table.abandonHolder(session)
+		holder := table.abandonHolder(ctx, session)
 		table.grantWaiters(ctx, session)
 		table.notifyChanged(saveTable(store, table), session, ctx.Notify)
-		if len(holder.ranges) > 0 {
+		if len(holder.ranges) > 0 && !ctx.Version.KeepsAbandonedLocks() {
 			trackAbandoned(store, id, session)
 		}
 	}

@@ -2,6 +2,7 @@ package lock
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -197,7 +198,7 @@ func TestPurgeGrantsWaitersAndCancelsRequests(t *testing.T) {
 	require.Zero(t, countKeys(f.store, tablePrefix)+countKeys(f.store, sessionPrefix))
 }
 
-func TestAbandonedHoldersAreBounded(t *testing.T) {
+func TestVersion4BoundsAbandonedHolders(t *testing.T) {
 	f := newFixture(t)
 	for inode := range uint64(maxAbandonedCount + 10) {
 		Apply(f.ctx, f.store, 1, &metapb.LockOperation{Inode: inode, Requests: []*metapb.LockRequest{{Range: shared.Encode()}}})
@@ -206,7 +207,7 @@ func TestAbandonedHoldersAreBounded(t *testing.T) {
 	require.True(t, isTruncated)
 	require.Less(t, len(listing), 100)
 
-	PurgeSession(Context{Notify: f.notify}, f.store, 1)
+	PurgeSession(Context{Version: volume.ClusterVersion4, Notify: f.notify}, f.store, 1)
 	require.Equal(t, maxAbandonedCount, countKeys(f.store, tablePrefix))
 	listing, _ = List(f.store, 1000)
 	require.Empty(t, listing)
@@ -221,6 +222,34 @@ func TestChurnOfReadersDoesNotGrowATable(t *testing.T) {
 	holders := loadTable(f.store, tableID{inode: testInode}).holders
 	require.Len(t, holders, maxAbandonedHolderCount)
 	require.EqualValues(t, 11, holders[0].session)
+}
+
+func TestEveryAbandonedLockCanBeReclaimed(t *testing.T) {
+	f := newFixture(t)
+	const fileCount = maxAbandonedCount + 10
+	for inode := range uint64(fileCount) {
+		Apply(f.ctx, f.store, 1, &metapb.LockOperation{Inode: inode, Requests: []*metapb.LockRequest{{Range: exclusive.Encode()}}})
+	}
+	PurgeSession(f.ctx, f.store, 1)
+	for inode := range uint64(fileCount) {
+		result := Apply(f.ctx, f.store, 2, &metapb.LockOperation{Inode: inode, Reclaims: []*metapb.LockRange{exclusive.Encode()}})
+		require.Len(t, result.GetView().GetHeld(), 1, "inode %d", inode)
+	}
+}
+
+func TestOnlyOldAbandonedReadersAreDropped(t *testing.T) {
+	f := newFixture(t)
+	f.ctx.Time = time.Unix(1e9, 0)
+	abandonReader := func(session volume.SessionID) (holderCount int) {
+		f.lock(session, shared)
+		PurgeSession(f.ctx, f.store, session)
+		return len(loadTable(f.store, tableID{inode: testInode}).holders)
+	}
+	for index := range maxAbandonedHolderCount + 10 {
+		require.Equal(t, index+1, abandonReader(volume.SessionID(index+1)))
+	}
+	f.ctx.Time = f.ctx.Time.Add(minAbandonedTime)
+	require.Equal(t, maxAbandonedHolderCount, abandonReader(2*maxAbandonedHolderCount))
 }
 
 func TestFullQueueRefuses(t *testing.T) {

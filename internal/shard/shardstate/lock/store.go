@@ -16,7 +16,7 @@ const (
 	tablePrefix = kv.LockBase + iota
 	// sessionPrefix, session, table ID: the live session holds or waits in the table.
 	sessionPrefix
-	// abandonedPrefix, slot: the session and table ID of an abandoned holder.
+	// abandonedPrefix, slot: the session and table ID of an abandoned holder. Unused since cluster version 5, like abandonedCountKey.
 	abandonedPrefix
 	// versionKey: the version of the last change.
 	versionKey
@@ -28,7 +28,7 @@ const (
 	enrollmentPrefix
 )
 
-// maxAbandonedCount bounds the abandoned holders of a shard. Older ones can no longer be reclaimed.
+// maxAbandonedCount bounds the abandoned holders of a shard before cluster version 5. Since then, one lasts as long as its inode.
 const maxAbandonedCount = 1 << 16
 
 func appendTableID(key []byte, id tableID) []byte {
@@ -80,7 +80,7 @@ func loadTable(store kv.Reader, id tableID) *table {
 		session := volume.SessionID(message.GetSession())
 		loaded.holders = append(loaded.holders, &holder{
 			session: session, clientID: message.GetClientId(),
-			ranges: lockrange.DecodeAll(message.GetRanges()), isAbandoned: message.GetIsAbandoned(),
+			ranges: lockrange.DecodeAll(message.GetRanges()), isAbandoned: message.GetIsAbandoned(), abandonUnixNanoseconds: message.GetAbandonUnixNanoseconds(),
 		})
 		if !message.GetIsAbandoned() {
 			loaded.indexedSessions[session] = true
@@ -103,7 +103,7 @@ func saveTable(store kv.Writer, table *table) (version uint64) {
 		}
 		stored.Holders = append(stored.Holders, &metapb.LockHolder{
 			Session: uint64(holder.session), ClientId: holder.clientID,
-			Ranges: lockrange.EncodeAll(holder.ranges), IsAbandoned: holder.isAbandoned,
+			Ranges: lockrange.EncodeAll(holder.ranges), IsAbandoned: holder.isAbandoned, AbandonUnixNanoseconds: holder.abandonUnixNanoseconds,
 		})
 		if !holder.isAbandoned {
 			if !departed[holder.session] {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
@@ -31,6 +32,8 @@ type holder struct {
 	clientID    uint64
 	ranges      lockrange.Set
 	isAbandoned bool
+	// abandonUnixNanoseconds is 0 before cluster version 5.
+	abandonUnixNanoseconds int64
 
 	// isChanged and refusals are not stored. They become the session's event.
 	isChanged bool
@@ -61,14 +64,18 @@ func (table *table) ensureHolder(session volume.SessionID) *holder {
 }
 
 // abandonHolder keeps the abandoned holders in the order in which their sessions ended.
-func (table *table) abandonHolder(session volume.SessionID) *holder {
+func (table *table) abandonHolder(ctx Context, session volume.SessionID) *holder {
 	ended := table.ensureHolder(session)
-	ended.isAbandoned = true
+	if ended.isAbandoned = true; ctx.Version.KeepsAbandonedLocks() {
+		ended.abandonUnixNanoseconds = ctx.Time.UnixNano()
+	}
 	table.holders = append(slices.DeleteFunc(table.holders, func(other *holder) bool { return other == ended }), ended)
 	abandonedCount := 0
 	for _, holder := range slices.Backward(table.holders) {
 		if holder.isAbandoned {
-			if abandonedCount++; abandonedCount > maxAbandonedHolderCount {
+			// A time in the future is what a stepped wall clock leaves behind.
+			isRecent := holder.abandonUnixNanoseconds != 0 && ctx.Time.Sub(time.Unix(0, holder.abandonUnixNanoseconds)).Abs() < minAbandonedTime
+			if abandonedCount++; abandonedCount > maxAbandonedHolderCount && !isRecent {
 				holder.ranges = nil
 			}
 		}
