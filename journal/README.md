@@ -154,6 +154,7 @@ Bugs:
 - [A lock outlived its close](bug-lock-outlives-close.md)
 - [Later lock requests overtook earlier ones](bug-lock-order.md)
 - [A partition lost the locks beyond a count](bug-abandoned-lock-ring.md)
+- [A local lock that nobody took was lost (partly open)](bug-unclaimed-lock-lost.md)
 - [Many open files stalled all locks](bug-lock-refresh-stall.md)
 - [Queries, non-blocking readers and signals starved a lock waiter](bug-lock-starvation.md)
 - [A daemon restart failed a lock wait, and PHP continued without the lock](bug-lock-wait-at-restart.md)

@@ -31,10 +31,11 @@ type lockLeaseState struct {
 	// isResumeDue is set by each entry that may end such a wait.
 	isResumeDue bool
 	history     fileLockHistory
+	unclaimed   unclaimedLocks
 }
 
 func newLockLeaseState() lockLeaseState {
-	return lockLeaseState{useTimes: map[volume.InodeID]time.Time{}, isYielding: map[volume.InodeID]bool{}, history: newFileLockHistory()}
+	return lockLeaseState{useTimes: map[volume.InodeID]time.Time{}, isYielding: map[volume.InodeID]bool{}, history: newFileLockHistory(), unclaimed: newUnclaimedLocks()}
 }
 
 // startLockLease answers with a lease that covers locks, or with none if the client must ask the log.
@@ -55,7 +56,7 @@ func (replica *Replica) startLockLease(current *call, now time.Time) {
 func (replica *Replica) findUnlockedScope(asked *metapb.AcquireWriteLease) (scope volume.InodeID, isUnlocked bool) {
 	inode := volume.InodeID(asked.Inode)
 	directory, isFound := namespace.GetLockScope(replica.store, inode)
-	return replica.state.Delegations.SelectScope(inode, directory), isFound && !lock.HasTable(replica.store, inode, asked.GetLockKind())
+	return replica.state.Delegations.SelectScope(inode, directory), isFound && !lock.HasTable(replica.store, inode, asked.GetLockKind()) && !replica.isReclaiming(inode)
 }
 
 // getLockEnrollment returns the index of the enrollment under which session may get leases with locks in scope, or 0.
@@ -81,6 +82,7 @@ func (replica *Replica) coverLocks(granted *lease.WriteLease, asked *metapb.Acqu
 		return
 	}
 	granted.LockScope = scope
+	replica.recordGrantedLockLease(granted)
 	replica.locks.useTimes[scope] = now
 }
 
@@ -89,10 +91,12 @@ func (replica *Replica) coverLocks(granted *lease.WriteLease, asked *metapb.Acqu
 func (replica *Replica) endObsoleteLeases(now time.Time) {
 	replica.writeLeases.EndIf(func(granted *lease.WriteLease) bool {
 		if granted.LockEnrollment != replica.state.Delegations.GetEnrollmentIndex(granted.GetSession(), replica.Region) {
+			replica.recordEndedLockLease(granted)
 			granted.LockEnrollment = 0
 		}
 		return granted.LockEnrollment == 0 && (granted.HasEpochEnded() || replica.state.IsFenced(granted.GetSession()))
 	}, now)
+	replica.pruneReclaims()
 }
 
 func (replica *Replica) resumeLockLeases(now time.Time) {

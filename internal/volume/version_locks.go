@@ -5,3 +5,6 @@ func (version ClusterVersion) HasLockPositions() bool { return version >= Cluste
 
 // KeepsAbandonedLocks reports whether the locks of an ended session stay reclaimable however many other locks are abandoned with them.
 func (version ClusterVersion) KeepsAbandonedLocks() bool { return version >= ClusterVersion5 }
+
+// ReclaimsUnclaimedLocks reports whether a client can reclaim a lock that its ended session held under a write lease.
+func (version ClusterVersion) ReclaimsUnclaimedLocks() bool { return version >= ClusterVersion5 }

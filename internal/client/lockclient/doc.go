@@ -68,8 +68,9 @@
 //     wait 3 s, as elsewhere.
 //
 // A lease with locks is never revoked, because only its holder knows whether a process has the lock. For the same reason the log
-// refuses a request on an empty lock table of a delegated directory. A lock that was not yet claimed cannot be reclaimed by the next
-// session. A shard has at most 4,096 delegated directories and 16,384 delegated files; the log serves the others.
+// refuses a request on an empty lock table of a delegated directory. The next session reclaims a lock that was not yet claimed unless
+// the log or the same replica has granted the file since, or its scope has had another delegate, whose grants are unknown.
+// A shard has at most 4,096 delegated directories and 16,384 delegated files; the log serves the others.
 // model/lock_delegation.pml checks the protocol, and model/file_delegation.pml the choice of the scope.
 //
 // # The end of a session

@@ -22,6 +22,7 @@ func (manager *Manager) AdoptSession(session Session) {
 
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
+	previous := manager.mu.session
 	manager.mu.session = session
 	clear(manager.mu.enrollments)
 	if manager.mu.clientID == 0 {
@@ -30,6 +31,10 @@ func (manager *Manager) AdoptSession(session Session) {
 	for _, table := range manager.mu.tables {
 		table.failRequests()
 		if table.grant != nil {
+			// An answered claim has either logged the locks or lost them.
+			if previous != nil && !table.log.isConfirmed {
+				table.unclaimedSession = previous.ID()
+			}
 			manager.endGrantLocked(table)
 		}
 		table.log, table.needsLease, table.isLeaseRequested = logState{}, false, false
@@ -38,7 +43,8 @@ func (manager *Manager) AdoptSession(session Session) {
 			hasLostLock = manager.loseOwnersLocked(table) || hasLostLock
 		} else if len(owned) > 0 {
 			reclaims.Add(1)
-			manager.submitLocked(table, &metapb.LockOperation{Reclaims: lockrange.EncodeAll(owned), IsReclaimPartial: true}, func() {
+			operation := &metapb.LockOperation{Reclaims: lockrange.EncodeAll(owned), IsReclaimPartial: true, UnclaimedSession: uint64(table.unclaimedSession)}
+			manager.submitLocked(table, operation, func() {
 				defer reclaims.Done()
 				// If this session has ended too, the next one tries again.
 				if session.Err() == nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix/lockrange"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -37,6 +38,8 @@ type table struct {
 	// grant is set while a write lease replaces the log's grant. usedMode is the strongest mode that a process has had under it.
 	grant    *localGrant
 	usedMode lockrange.Mode
+	// unclaimedSession ended during a grant. It is set until the next owner is granted, so a reclaim can be repeated.
+	unclaimedSession volume.SessionID
 	// needsLease is set if the file's directory is probably delegated.
 	needsLease, isLeaseRequested bool
 	// lastUseTime is the time of the last local grant or release.
@@ -248,6 +251,7 @@ func (table *table) grantRequests(now time.Time, isEligible func(*request) bool)
 			// A downgrade can unblock earlier requests.
 			table.log.mayHaveUnused, index = true, -1
 		}
+		table.unclaimedSession = 0
 		grantee.Owner, table.usedMode = request.owner, max(table.usedMode, request.target.Mode)
 		grantee.ranges.Assign(request.target)
 	}

@@ -479,6 +479,8 @@ type LockOperation struct {
 	IsWithdrawal bool `protobuf:"varint,10,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
 	// Each byte of reclaims is granted as far as no other session has locked it since. Since cluster version 3.
 	IsReclaimPartial bool `protobuf:"varint,11,opt,name=is_reclaim_partial,json=isReclaimPartial,proto3" json:"is_reclaim_partial,omitempty"`
+	// The ended session that held reclaims under a write lease, without a confirmed claim. Since cluster version 5.
+	UnclaimedSession uint64 `protobuf:"varint,12,opt,name=unclaimed_session,json=unclaimedSession,proto3" json:"unclaimed_session,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -590,6 +592,146 @@ func (x *LockOperation) GetIsReclaimPartial() bool {
 	return false
 }
 
+func (x *LockOperation) GetUnclaimedSession() uint64 {
+	if x != nil {
+		return x.UnclaimedSession
+	}
+	return 0
+}
+
+// UnclaimedLockProof says that no other session has locked a file under a write lease of one generation since version.
+type UnclaimedLockProof struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Region     uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A version of the shard's lock tables at which the ended session had its lease.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnclaimedLockProof) Reset() {
+	*x = UnclaimedLockProof{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnclaimedLockProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnclaimedLockProof) ProtoMessage() {}
+
+func (x *UnclaimedLockProof) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnclaimedLockProof.ProtoReflect.Descriptor instead.
+func (*UnclaimedLockProof) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnclaimedLockProof) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *UnclaimedLockProof) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *UnclaimedLockProof) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// DelegationEnds holds when the delegations of a set of directories have ended, as versions of the shard's lock tables.
+type DelegationEnds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The delegate of the last one, and its end.
+	Region     uint32 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Version    uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The last end of a delegation to any other generation.
+	OtherVersion  uint64 `protobuf:"varint,4,opt,name=other_version,json=otherVersion,proto3" json:"other_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegationEnds) Reset() {
+	*x = DelegationEnds{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegationEnds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegationEnds) ProtoMessage() {}
+
+func (x *DelegationEnds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegationEnds.ProtoReflect.Descriptor instead.
+func (*DelegationEnds) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DelegationEnds) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *DelegationEnds) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *DelegationEnds) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DelegationEnds) GetOtherVersion() uint64 {
+	if x != nil {
+		return x.OtherVersion
+	}
+	return 0
+}
+
 // LockView is what a session may know of one lock table.
 type LockView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -607,7 +749,7 @@ type LockView struct {
 
 func (x *LockView) Reset() {
 	*x = LockView{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +761,7 @@ func (x *LockView) String() string {
 func (*LockView) ProtoMessage() {}
 
 func (x *LockView) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +774,7 @@ func (x *LockView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockView.ProtoReflect.Descriptor instead.
 func (*LockView) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockView) GetVersion() uint64 {
@@ -684,7 +826,7 @@ type LockResult struct {
 
 func (x *LockResult) Reset() {
 	*x = LockResult{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +838,7 @@ func (x *LockResult) String() string {
 func (*LockResult) ProtoMessage() {}
 
 func (x *LockResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +851,7 @@ func (x *LockResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResult.ProtoReflect.Descriptor instead.
 func (*LockResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LockResult) GetView() *LockView {
@@ -752,7 +894,7 @@ type LockEvent struct {
 
 func (x *LockEvent) Reset() {
 	*x = LockEvent{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +906,7 @@ func (x *LockEvent) String() string {
 func (*LockEvent) ProtoMessage() {}
 
 func (x *LockEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +919,7 @@ func (x *LockEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEvent.ProtoReflect.Descriptor instead.
 func (*LockEvent) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LockEvent) GetInode() uint64 {
@@ -813,7 +955,7 @@ type LockTable struct {
 
 func (x *LockTable) Reset() {
 	*x = LockTable{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +967,7 @@ func (x *LockTable) String() string {
 func (*LockTable) ProtoMessage() {}
 
 func (x *LockTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +980,7 @@ func (x *LockTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockTable.ProtoReflect.Descriptor instead.
 func (*LockTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LockTable) GetHolders() []*LockHolder {
@@ -871,7 +1013,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1025,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1038,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockHolder) GetSession() uint64 {
@@ -953,7 +1095,7 @@ type LockDelegation struct {
 
 func (x *LockDelegation) Reset() {
 	*x = LockDelegation{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1107,7 @@ func (x *LockDelegation) String() string {
 func (*LockDelegation) ProtoMessage() {}
 
 func (x *LockDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1120,7 @@ func (x *LockDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockDelegation.ProtoReflect.Descriptor instead.
 func (*LockDelegation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockDelegation) GetRegion() uint32 {
@@ -1042,7 +1184,7 @@ type LockEnrollment struct {
 
 func (x *LockEnrollment) Reset() {
 	*x = LockEnrollment{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1196,7 @@ func (x *LockEnrollment) String() string {
 func (*LockEnrollment) ProtoMessage() {}
 
 func (x *LockEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1209,7 @@ func (x *LockEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEnrollment.ProtoReflect.Descriptor instead.
 func (*LockEnrollment) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockEnrollment) GetRegion() uint32 {
@@ -1102,7 +1244,7 @@ type YieldLocks struct {
 
 func (x *YieldLocks) Reset() {
 	*x = YieldLocks{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1256,7 @@ func (x *YieldLocks) String() string {
 func (*YieldLocks) ProtoMessage() {}
 
 func (x *YieldLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1269,7 @@ func (x *YieldLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLocks.ProtoReflect.Descriptor instead.
 func (*YieldLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *YieldLocks) GetScope() uint64 {
@@ -1156,7 +1298,7 @@ type InodeLocks struct {
 
 func (x *InodeLocks) Reset() {
 	*x = InodeLocks{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1310,7 @@ func (x *InodeLocks) String() string {
 func (*InodeLocks) ProtoMessage() {}
 
 func (x *InodeLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1323,7 @@ func (x *InodeLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeLocks.ProtoReflect.Descriptor instead.
 func (*InodeLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InodeLocks) GetInode() uint64 {
@@ -1236,7 +1378,7 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\bconflict\x18\x03 \x01(\v2\x14.kivo.meta.LockRangeR\bconflict\x12(\n" +
 	"\x10is_inode_missing\x18\x04 \x01(\bR\x0eisInodeMissing\x12!\n" +
 	"\fis_delegated\x18\x05 \x01(\bR\visDelegated\x12\x17\n" +
-	"\ais_free\x18\x06 \x01(\bR\x06isFree\"\xd8\x03\n" +
+	"\ais_free\x18\x06 \x01(\bR\x06isFree\"\x85\x04\n" +
 	"\rLockOperation\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12\x1b\n" +
@@ -1252,7 +1394,21 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"may_enroll\x18\t \x01(\bR\tmayEnroll\x12#\n" +
 	"\ris_withdrawal\x18\n" +
 	" \x01(\bR\fisWithdrawal\x12,\n" +
-	"\x12is_reclaim_partial\x18\v \x01(\bR\x10isReclaimPartial\"\xe9\x01\n" +
+	"\x12is_reclaim_partial\x18\v \x01(\bR\x10isReclaimPartial\x12+\n" +
+	"\x11unclaimed_session\x18\f \x01(\x04R\x10unclaimedSession\"f\n" +
+	"\x12UnclaimedLockProof\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x87\x01\n" +
+	"\x0eDelegationEnds\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12#\n" +
+	"\rother_version\x18\x04 \x01(\x04R\fotherVersion\"\xe9\x01\n" +
 	"\bLockView\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x04held\x18\x02 \x03(\v2\x14.kivo.meta.LockRangeR\x04held\x12.\n" +
@@ -1330,24 +1486,26 @@ func file_internal_pb_metapb_lock_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_lock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_pb_metapb_lock_proto_goTypes = []any{
-	(LockKind)(0),          // 0: kivo.meta.LockKind
-	(LockMode)(0),          // 1: kivo.meta.LockMode
-	(*LockRange)(nil),      // 2: kivo.meta.LockRange
-	(*LockRequest)(nil),    // 3: kivo.meta.LockRequest
-	(*LockWaiter)(nil),     // 4: kivo.meta.LockWaiter
-	(*LockRefusal)(nil),    // 5: kivo.meta.LockRefusal
-	(*LockOperation)(nil),  // 6: kivo.meta.LockOperation
-	(*LockView)(nil),       // 7: kivo.meta.LockView
-	(*LockResult)(nil),     // 8: kivo.meta.LockResult
-	(*LockEvent)(nil),      // 9: kivo.meta.LockEvent
-	(*LockTable)(nil),      // 10: kivo.meta.LockTable
-	(*LockHolder)(nil),     // 11: kivo.meta.LockHolder
-	(*LockDelegation)(nil), // 12: kivo.meta.LockDelegation
-	(*LockEnrollment)(nil), // 13: kivo.meta.LockEnrollment
-	(*YieldLocks)(nil),     // 14: kivo.meta.YieldLocks
-	(*InodeLocks)(nil),     // 15: kivo.meta.InodeLocks
+	(LockKind)(0),              // 0: kivo.meta.LockKind
+	(LockMode)(0),              // 1: kivo.meta.LockMode
+	(*LockRange)(nil),          // 2: kivo.meta.LockRange
+	(*LockRequest)(nil),        // 3: kivo.meta.LockRequest
+	(*LockWaiter)(nil),         // 4: kivo.meta.LockWaiter
+	(*LockRefusal)(nil),        // 5: kivo.meta.LockRefusal
+	(*LockOperation)(nil),      // 6: kivo.meta.LockOperation
+	(*UnclaimedLockProof)(nil), // 7: kivo.meta.UnclaimedLockProof
+	(*DelegationEnds)(nil),     // 8: kivo.meta.DelegationEnds
+	(*LockView)(nil),           // 9: kivo.meta.LockView
+	(*LockResult)(nil),         // 10: kivo.meta.LockResult
+	(*LockEvent)(nil),          // 11: kivo.meta.LockEvent
+	(*LockTable)(nil),          // 12: kivo.meta.LockTable
+	(*LockHolder)(nil),         // 13: kivo.meta.LockHolder
+	(*LockDelegation)(nil),     // 14: kivo.meta.LockDelegation
+	(*LockEnrollment)(nil),     // 15: kivo.meta.LockEnrollment
+	(*YieldLocks)(nil),         // 16: kivo.meta.YieldLocks
+	(*InodeLocks)(nil),         // 17: kivo.meta.InodeLocks
 }
 var file_internal_pb_metapb_lock_proto_depIdxs = []int32{
 	1,  // 0: kivo.meta.LockRange.mode:type_name -> kivo.meta.LockMode
@@ -1363,14 +1521,14 @@ var file_internal_pb_metapb_lock_proto_depIdxs = []int32{
 	2,  // 10: kivo.meta.LockView.held:type_name -> kivo.meta.LockRange
 	4,  // 11: kivo.meta.LockView.contenders:type_name -> kivo.meta.LockWaiter
 	5,  // 12: kivo.meta.LockView.refusals:type_name -> kivo.meta.LockRefusal
-	7,  // 13: kivo.meta.LockResult.view:type_name -> kivo.meta.LockView
+	9,  // 13: kivo.meta.LockResult.view:type_name -> kivo.meta.LockView
 	0,  // 14: kivo.meta.LockEvent.kind:type_name -> kivo.meta.LockKind
-	7,  // 15: kivo.meta.LockEvent.view:type_name -> kivo.meta.LockView
-	11, // 16: kivo.meta.LockTable.holders:type_name -> kivo.meta.LockHolder
+	9,  // 15: kivo.meta.LockEvent.view:type_name -> kivo.meta.LockView
+	13, // 16: kivo.meta.LockTable.holders:type_name -> kivo.meta.LockHolder
 	4,  // 17: kivo.meta.LockTable.waiters:type_name -> kivo.meta.LockWaiter
 	2,  // 18: kivo.meta.LockHolder.ranges:type_name -> kivo.meta.LockRange
 	0,  // 19: kivo.meta.InodeLocks.kind:type_name -> kivo.meta.LockKind
-	10, // 20: kivo.meta.InodeLocks.table:type_name -> kivo.meta.LockTable
+	12, // 20: kivo.meta.InodeLocks.table:type_name -> kivo.meta.LockTable
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -1389,7 +1547,7 @@ func file_internal_pb_metapb_lock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_lock_proto_rawDesc), len(file_internal_pb_metapb_lock_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -161,6 +161,9 @@ type LogEntry struct {
 	QueuesIfBlocked bool `protobuf:"varint,30,opt,name=queues_if_blocked,json=queuesIfBlocked,proto3" json:"queues_if_blocked,omitempty"`
 	// The proposer asks for the delegation of the file of the lock operation. Set from cluster version 4 on.
 	RequestsFileDelegation bool `protobuf:"varint,45,opt,name=requests_file_delegation,json=requestsFileDelegation,proto3" json:"requests_file_delegation,omitempty"`
+	// The proposer's proof for the unclaimed_session of the lock operation. It grants no lease with locks on the file while the
+	// operation can apply. Set from cluster version 5 on.
+	UnclaimedLockProof *UnclaimedLockProof `protobuf:"bytes,46,opt,name=unclaimed_lock_proof,json=unclaimedLockProof,proto3" json:"unclaimed_lock_proof,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LogEntry_Operation
@@ -278,6 +281,13 @@ func (x *LogEntry) GetRequestsFileDelegation() bool {
 		return x.RequestsFileDelegation
 	}
 	return false
+}
+
+func (x *LogEntry) GetUnclaimedLockProof() *UnclaimedLockProof {
+	if x != nil {
+		return x.UnclaimedLockProof
+	}
+	return nil
 }
 
 func (x *LogEntry) GetKind() isLogEntry_Kind {
@@ -2838,7 +2848,7 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\x99\b\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\xea\b\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2849,7 +2859,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\rclient_region\x18\x14 \x01(\rH\x01R\fclientRegion\x88\x01\x01\x12P\n" +
 	"\x14upload_confirmations\x18\x15 \x03(\v2\x1d.kivo.meta.UploadConfirmationR\x13uploadConfirmations\x12*\n" +
 	"\x11queues_if_blocked\x18\x1e \x01(\bR\x0fqueuesIfBlocked\x128\n" +
-	"\x18requests_file_delegation\x18- \x01(\bR\x16requestsFileDelegation\x124\n" +
+	"\x18requests_file_delegation\x18- \x01(\bR\x16requestsFileDelegation\x12O\n" +
+	"\x14unclaimed_lock_proof\x18. \x01(\v2\x1d.kivo.meta.UnclaimedLockProofR\x12unclaimedLockProof\x124\n" +
 	"\toperation\x18\x05 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12.\n" +
 	"\acommand\x18\x06 \x01(\v2\x12.kivo.meta.CommandH\x00R\acommand\x12.\n" +
 	"\aacquire\x18\a \x01(\v2\x12.kivo.meta.AcquireH\x00R\aacquire\x127\n" +
@@ -3129,92 +3140,94 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*BusySubtree)(nil),            // 35: kivo.meta.BusySubtree
 	(*SlowRequest)(nil),            // 36: kivo.meta.SlowRequest
 	(*ClientDelay)(nil),            // 37: kivo.meta.ClientDelay
-	(*Operation)(nil),              // 38: kivo.meta.Operation
-	(*AcquireWriteRight)(nil),      // 39: kivo.meta.AcquireWriteRight
-	(*YieldLocks)(nil),             // 40: kivo.meta.YieldLocks
-	(*ConfirmUpload)(nil),          // 41: kivo.meta.ConfirmUpload
-	(*NamespaceCommand)(nil),       // 42: kivo.meta.NamespaceCommand
-	(*SnapshotCommand)(nil),        // 43: kivo.meta.SnapshotCommand
-	(*TenantCommand)(nil),          // 44: kivo.meta.TenantCommand
-	(*NamespaceCommandResult)(nil), // 45: kivo.meta.NamespaceCommandResult
-	(*SnapshotResult)(nil),         // 46: kivo.meta.SnapshotResult
-	(*TenantResult)(nil),           // 47: kivo.meta.TenantResult
-	(*Key)(nil),                    // 48: kivo.meta.Key
-	(*Lookup)(nil),                 // 49: kivo.meta.Lookup
-	(*TenantRowsRequest)(nil),      // 50: kivo.meta.TenantRowsRequest
-	(*ListWriteLeasesRequest)(nil), // 51: kivo.meta.ListWriteLeasesRequest
-	(*TenantRows)(nil),             // 52: kivo.meta.TenantRows
-	(*WriteLeaseListing)(nil),      // 53: kivo.meta.WriteLeaseListing
+	(*UnclaimedLockProof)(nil),     // 38: kivo.meta.UnclaimedLockProof
+	(*Operation)(nil),              // 39: kivo.meta.Operation
+	(*AcquireWriteRight)(nil),      // 40: kivo.meta.AcquireWriteRight
+	(*YieldLocks)(nil),             // 41: kivo.meta.YieldLocks
+	(*ConfirmUpload)(nil),          // 42: kivo.meta.ConfirmUpload
+	(*NamespaceCommand)(nil),       // 43: kivo.meta.NamespaceCommand
+	(*SnapshotCommand)(nil),        // 44: kivo.meta.SnapshotCommand
+	(*TenantCommand)(nil),          // 45: kivo.meta.TenantCommand
+	(*NamespaceCommandResult)(nil), // 46: kivo.meta.NamespaceCommandResult
+	(*SnapshotResult)(nil),         // 47: kivo.meta.SnapshotResult
+	(*TenantResult)(nil),           // 48: kivo.meta.TenantResult
+	(*Key)(nil),                    // 49: kivo.meta.Key
+	(*Lookup)(nil),                 // 50: kivo.meta.Lookup
+	(*TenantRowsRequest)(nil),      // 51: kivo.meta.TenantRowsRequest
+	(*ListWriteLeasesRequest)(nil), // 52: kivo.meta.ListWriteLeasesRequest
+	(*TenantRows)(nil),             // 53: kivo.meta.TenantRows
+	(*WriteLeaseListing)(nil),      // 54: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.LogEntry.upload_confirmations:type_name -> kivo.meta.UploadConfirmation
-	38, // 1: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
-	4,  // 2: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
-	8,  // 3: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
-	11, // 4: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
-	12, // 5: kivo.meta.LogEntry.join:type_name -> kivo.meta.Join
-	13, // 6: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
-	14, // 7: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
-	15, // 8: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
-	39, // 9: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
-	40, // 10: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
-	41, // 11: kivo.meta.UploadConfirmation.upload:type_name -> kivo.meta.ConfirmUpload
-	42, // 12: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
-	5,  // 13: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
-	5,  // 14: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
-	20, // 15: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	43, // 16: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
-	44, // 17: kivo.meta.Command.tenant:type_name -> kivo.meta.TenantCommand
-	45, // 18: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	46, // 19: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
-	47, // 20: kivo.meta.CommandResult.tenant:type_name -> kivo.meta.TenantResult
-	4,  // 21: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	48, // 22: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	49, // 23: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	9,  // 24: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
-	48, // 25: kivo.meta.Acquire.pinned_keys:type_name -> kivo.meta.Key
-	0,  // 26: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
-	9,  // 27: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
-	48, // 28: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	48, // 29: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
-	17, // 30: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	18, // 31: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
-	1,  // 32: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
-	19, // 33: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
-	22, // 34: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	19, // 35: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	25, // 36: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
-	26, // 37: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
-	19, // 38: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	9,  // 39: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
-	29, // 40: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	35, // 41: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	36, // 42: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	37, // 43: kivo.meta.Activity.client_delays:type_name -> kivo.meta.ClientDelay
-	29, // 44: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	7,  // 45: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	21, // 46: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	28, // 47: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	24, // 48: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	50, // 49: kivo.meta.Shards.ListTenantRows:input_type -> kivo.meta.TenantRowsRequest
-	30, // 50: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	31, // 51: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	33, // 52: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	51, // 53: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	6,  // 54: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	23, // 55: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	29, // 56: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	27, // 57: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	52, // 58: kivo.meta.Shards.ListTenantRows:output_type -> kivo.meta.TenantRows
-	32, // 59: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	32, // 60: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	34, // 61: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	53, // 62: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	54, // [54:63] is the sub-list for method output_type
-	45, // [45:54] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	38, // 1: kivo.meta.LogEntry.unclaimed_lock_proof:type_name -> kivo.meta.UnclaimedLockProof
+	39, // 2: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
+	4,  // 3: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
+	8,  // 4: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
+	11, // 5: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
+	12, // 6: kivo.meta.LogEntry.join:type_name -> kivo.meta.Join
+	13, // 7: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
+	14, // 8: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
+	15, // 9: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
+	40, // 10: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
+	41, // 11: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
+	42, // 12: kivo.meta.UploadConfirmation.upload:type_name -> kivo.meta.ConfirmUpload
+	43, // 13: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	5,  // 14: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
+	5,  // 15: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
+	20, // 16: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
+	44, // 17: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
+	45, // 18: kivo.meta.Command.tenant:type_name -> kivo.meta.TenantCommand
+	46, // 19: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	47, // 20: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
+	48, // 21: kivo.meta.CommandResult.tenant:type_name -> kivo.meta.TenantResult
+	4,  // 22: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
+	49, // 23: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	50, // 24: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	9,  // 25: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
+	49, // 26: kivo.meta.Acquire.pinned_keys:type_name -> kivo.meta.Key
+	0,  // 27: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
+	9,  // 28: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
+	49, // 29: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	49, // 30: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	17, // 31: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
+	18, // 32: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
+	1,  // 33: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	19, // 34: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
+	22, // 35: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	19, // 36: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	25, // 37: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
+	26, // 38: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
+	19, // 39: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	9,  // 40: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	29, // 41: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	35, // 42: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	36, // 43: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	37, // 44: kivo.meta.Activity.client_delays:type_name -> kivo.meta.ClientDelay
+	29, // 45: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	7,  // 46: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	21, // 47: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	28, // 48: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	24, // 49: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	51, // 50: kivo.meta.Shards.ListTenantRows:input_type -> kivo.meta.TenantRowsRequest
+	30, // 51: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	31, // 52: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	33, // 53: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	52, // 54: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	6,  // 55: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	23, // 56: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	29, // 57: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	27, // 58: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	53, // 59: kivo.meta.Shards.ListTenantRows:output_type -> kivo.meta.TenantRows
+	32, // 60: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	32, // 61: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	34, // 62: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	54, // 63: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	55, // [55:64] is the sub-list for method output_type
+	46, // [46:55] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }

@@ -34,6 +34,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.IsWriteRightIdle = m.IsWriteRightIdle
 	r.QueuesIfBlocked = m.QueuesIfBlocked
 	r.RequestsFileDelegation = m.RequestsFileDelegation
+	r.UnclaimedLockProof = m.UnclaimedLockProof.CloneVT()
 	r.FirstBlockedIndex = m.FirstBlockedIndex
 	if rhs := m.ClientRegion; rhs != nil {
 		tmpVal := *rhs
@@ -1120,6 +1121,18 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.UnclaimedLockProof != nil {
+		size, err := m.UnclaimedLockProof.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.RequestsFileDelegation {
 		i--
@@ -3770,6 +3783,10 @@ func (m *LogEntry) SizeVT() (n int) {
 	if m.RequestsFileDelegation {
 		n += 3
 	}
+	if m.UnclaimedLockProof != nil {
+		l = m.UnclaimedLockProof.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.FirstBlockedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstBlockedIndex))
 	}
@@ -5444,6 +5461,42 @@ func (m *LogEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RequestsFileDelegation = bool(v != 0)
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnclaimedLockProof", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnclaimedLockProof == nil {
+				m.UnclaimedLockProof = &UnclaimedLockProof{}
+			}
+			if err := m.UnclaimedLockProof.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstBlockedIndex", wireType)

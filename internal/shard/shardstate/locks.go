@@ -26,6 +26,11 @@ func (apply *application) applyLockOperation(session volume.SessionID, operation
 	}
 	status, _ := apply.Delegations.GetStatus(apply.Delegations.SelectScope(inode, directory))
 	context.IsDelegated, context.IsEnrolled = isDelegable && status != lock.Undelegated, apply.Delegations.IsEnrolled(session)
+	if operation.GetUnclaimedSession() != 0 && apply.Version.ReclaimsUnclaimedLocks() {
+		if scope, isFound := namespace.GetLockScope(apply.store, inode); isFound {
+			context.UnclaimedMode = apply.Delegations.GetUnclaimedMode(apply.store, operation, scope, apply.entry.UnclaimedLockProof)
+		}
+	}
 	result := lock.Apply(context, apply.store, session, operation)
 	if apply.entry.IsWriteRightIdle && apply.Regions.IsHeldBy(apply.origin, apply.entry.Incarnation) {
 		// The next local lock of a delegated file needs the right.
@@ -67,7 +72,7 @@ func (apply *application) updateDelegation(session volume.SessionID, operation *
 
 // purgeSession gives away the locks of a session that is fenced in every shard, including those that the log does not know.
 func (apply *application) purgeSession(session volume.SessionID) {
-	apply.Delegations.Withdraw(apply.store, session)
+	apply.Delegations.Abandon(apply.store, session)
 	lock.PurgeSession(apply.newLockContext(), apply.store, session)
 }
 

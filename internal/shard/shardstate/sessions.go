@@ -153,6 +153,12 @@ func (stored *sessionResults) encodeResultKey(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64(encodeSessionKey(resultPrefix, stored.session), sequence)
 }
 
+// MayApply reports whether a later entry can still execute the operation of session with this sequence.
+func (state *State) MayApply(session volume.SessionID, sequence uint64) bool {
+	stored := state.sessions[session]
+	return !state.IsFenced(session) && (stored == nil || sequence >= stored.lowWatermark && stored.find(sequence) == nil)
+}
+
 func (state *State) deleteSessionResults(store kv.Writer, session volume.SessionID) {
 	stored := state.sessions.getResults(session)
 	stored.deleteOldest(len(stored.results))

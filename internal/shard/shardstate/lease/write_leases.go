@@ -39,6 +39,8 @@ type WriteLease struct {
 	// OnGrant sets LockEnrollment if the lease covers locks in LockScope. Such a lease is not revoked; see EndIf.
 	LockEnrollment uint64
 	LockScope      volume.InodeID
+	// LockProof holds for the file until its next lease with locks. It is nil before cluster version 5.
+	LockProof *metapb.UnclaimedLockProof
 	// RecallTime is zero until the lease is recalled. A waiting lease that is recalled is still granted, for one use.
 	RecallTime     time.Time
 	blockedIndexes []uint64

@@ -3,6 +3,7 @@ package lock
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -40,6 +41,7 @@ const (
 type Delegations struct {
 	// isActive reports whether a generation has not expired.
 	isActive    func(region volume.Region, generation uint64) bool
+	getVersion  func() volume.ClusterVersion
 	byScope     map[volume.InodeID]*metapb.LockDelegation
 	enrollments map[volume.SessionID]*metapb.LockEnrollment
 	counts      map[regionGeneration]int
@@ -54,9 +56,9 @@ type regionGeneration struct {
 }
 
 // LoadDelegations reads all delegations and enrollments from store.
-func LoadDelegations(store kv.Reader, isActive func(region volume.Region, generation uint64) bool) *Delegations {
+func LoadDelegations(store kv.Reader, isActive func(region volume.Region, generation uint64) bool, getVersion func() volume.ClusterVersion) *Delegations {
 	loaded := &Delegations{
-		isActive: isActive, byScope: map[volume.InodeID]*metapb.LockDelegation{},
+		isActive: isActive, getVersion: getVersion, byScope: map[volume.InodeID]*metapb.LockDelegation{},
 		enrollments: map[volume.SessionID]*metapb.LockEnrollment{}, counts: map[regionGeneration]int{},
 		contended: map[volume.InodeID]*metapb.LockDelegation{},
 	}
@@ -126,13 +128,20 @@ func (delegations *Delegations) Delegate(store kv.Writer, scope volume.InodeID, 
 		return
 	}
 	if len(delegations.byScope)-delegations.fileCount >= MaxDelegationCount {
+		var unused []volume.InodeID
 		for other, delegation := range delegations.byScope {
 			if !delegation.IsFile && delegations.isUnused(other, now) {
-				delegations.remove(store, other)
+				unused = append(unused, other)
 			}
+		}
+		// Each removal takes a version, so all replicas need one order.
+		slices.Sort(unused)
+		for _, other := range unused {
+			delegations.remove(store, other)
 		}
 	}
 	if len(delegations.byScope)-delegations.fileCount < MaxDelegationCount {
+		delegations.recordEnd(store, scope)
 		delegations.save(store, scope, &metapb.LockDelegation{Region: uint32(region), Generation: generation, Index: index})
 	}
 }
@@ -161,6 +170,7 @@ func (delegations *Delegations) Yield(store kv.Writer, scope volume.InodeID, ind
 	switch delegation := delegations.byScope[scope]; {
 	case delegation == nil || delegation.Index != index:
 	case delegation.IsContended && !delegation.IsFile:
+		delegations.recordEnd(store, scope)
 		delegation.IsYielded = true
 		delegations.save(store, scope, delegation)
 	default:
@@ -188,6 +198,7 @@ func (delegations *Delegations) erase(scope volume.InodeID) {
 }
 
 func (delegations *Delegations) remove(store kv.Writer, scope volume.InodeID) {
+	delegations.recordEnd(store, scope)
 	delegations.erase(scope)
 	store.Delete(encodeNumberKey(delegationPrefix, uint64(scope)))
 }
@@ -221,7 +232,7 @@ func (delegations *Delegations) Enroll(store kv.Writer, session volume.SessionID
 	}
 }
 
-// Withdraw ends the enrollment of a session that has claimed all its locks, or that is fenced in every shard.
+// Withdraw ends the enrollment of a session that has claimed all its locks.
 func (delegations *Delegations) Withdraw(store kv.Writer, session volume.SessionID) {
 	enrollment := delegations.enrollments[session]
 	if enrollment == nil {

@@ -30,6 +30,7 @@ func (delegations *Delegations) SelectScope(file, directory volume.InodeID) volu
 func (delegations *Delegations) DelegateFile(store kv.Writer, file, directory volume.InodeID, region volume.Region, generation, index uint64) {
 	status, _ := delegations.GetStatus(delegations.SelectScope(file, directory))
 	if status == Undelegated && delegations.fileCount < MaxFileDelegationCount {
+		delegations.recordFileDelegation(store, file)
 		delegations.save(store, file, &metapb.LockDelegation{Region: uint32(region), Generation: generation, Index: index, IsFile: true})
 	}
 }

@@ -20,7 +20,7 @@ func isAlwaysActive(volume.Region, uint64) bool { return true }
 
 func TestFileOfADelegatedDirectoryIsNotDelegated(t *testing.T) {
 	store := kv.NewMemory()
-	delegations := LoadDelegations(store, isAlwaysActive)
+	delegations := LoadDelegations(store, isAlwaysActive, getLatestVersion)
 	delegations.Delegate(store, scopeDirectory, 0, 1, 10, time.Time{})
 	delegations.DelegateFile(store, scopeFile, scopeDirectory, 1, 1, 11)
 	require.Equal(t, scopeDirectory, delegations.SelectScope(scopeFile, scopeDirectory))
@@ -31,19 +31,19 @@ func TestFileOfADelegatedDirectoryIsNotDelegated(t *testing.T) {
 
 func TestYieldOfAContendedFileLeavesNoRecord(t *testing.T) {
 	store := kv.NewMemory()
-	delegations := LoadDelegations(store, isAlwaysActive)
+	delegations := LoadDelegations(store, isAlwaysActive, getLatestVersion)
 	delegations.DelegateFile(store, scopeFile, scopeDirectory, 1, 1, 10)
 	delegations.RecordContention(store, scopeFile, time.Now())
-	delegations = LoadDelegations(store, isAlwaysActive)
+	delegations = LoadDelegations(store, isAlwaysActive, getLatestVersion)
 	require.Equal(t, map[volume.InodeID]uint64{scopeFile: 10}, maps.Collect(delegations.AllContended()))
 	delegations.Yield(store, scopeFile, 10)
 	require.Empty(t, maps.Collect(delegations.AllContended()))
-	require.Empty(t, maps.Collect(LoadDelegations(store, isAlwaysActive).All()))
+	require.Empty(t, maps.Collect(LoadDelegations(store, isAlwaysActive, getLatestVersion).All()))
 }
 
 func TestFileOfAnExpiredGenerationIsFrozenUntilTheLastWithdrawal(t *testing.T) {
 	store, isActive := kv.NewMemory(), true
-	delegations := LoadDelegations(store, func(volume.Region, uint64) bool { return isActive })
+	delegations := LoadDelegations(store, func(volume.Region, uint64) bool { return isActive }, getLatestVersion)
 	delegations.DelegateFile(store, scopeFile, scopeDirectory, 1, 1, 10)
 	delegations.Enroll(store, 7, 1, 1, 10)
 	isActive = false
@@ -51,16 +51,16 @@ func TestFileOfAnExpiredGenerationIsFrozenUntilTheLastWithdrawal(t *testing.T) {
 	status, _ := delegations.GetStatus(delegations.SelectScope(scopeFile, scopeDirectory))
 	require.Equal(t, Frozen, status)
 	delegations.Withdraw(store, 7)
-	require.Empty(t, maps.Collect(LoadDelegations(store, isAlwaysActive).All()))
+	require.Empty(t, maps.Collect(LoadDelegations(store, isAlwaysActive, getLatestVersion).All()))
 }
 
 func TestDelegatedFilesAreLimitedAndLeaveRoomForDirectories(t *testing.T) {
 	store := kv.NewMemory()
-	delegations := LoadDelegations(store, isAlwaysActive)
+	delegations := LoadDelegations(store, isAlwaysActive, getLatestVersion)
 	for offset := range volume.InodeID(MaxFileDelegationCount + 1) {
 		delegations.DelegateFile(store, scopeFile+offset, scopeDirectory, 1, 1, 10)
 	}
-	delegations = LoadDelegations(store, isAlwaysActive)
+	delegations = LoadDelegations(store, isAlwaysActive, getLatestVersion)
 	require.Len(t, maps.Collect(delegations.All()), MaxFileDelegationCount)
 	delegations.Delegate(store, scopeDirectory, 0, 1, 11, time.Time{})
 	require.Len(t, maps.Collect(delegations.All()), MaxFileDelegationCount+1)

@@ -41,6 +41,8 @@ type Context struct {
 	OnGrant func(inode volume.InodeID, region volume.Region, mode lockrange.Mode)
 	// IsDelegated and IsEnrolled describe the file's directory and the session; see Delegations.
 	IsDelegated, IsEnrolled bool
+	// UnclaimedMode is the result of Delegations.GetUnclaimedMode for the operation.
+	UnclaimedMode lockrange.Mode
 }
 
 // Apply executes operation for session, which has not been fenced.
@@ -56,7 +58,7 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 	if operation.GetClaim() != lockrange.None && ctx.IsEnrolled {
 		table.claim(actor, lockrange.WholeFile(operation.GetClaim()))
 	}
-	table.reclaim(actor, lockrange.DecodeAll(operation.GetReclaims()), ctx.Version >= volume.ClusterVersion3 && operation.GetIsReclaimPartial())
+	table.reclaim(actor, lockrange.DecodeAll(operation.GetReclaims()), ctx.Version >= volume.ClusterVersion3 && operation.GetIsReclaimPartial(), ctx.UnclaimedMode)
 	for _, downgrade := range operation.GetDowngrades() {
 		actor.ranges.Lower(lockrange.Decode(downgrade))
 	}
@@ -78,7 +80,7 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 	}
 	var lastPosition uint64
 	if len(requests) > 0 && ctx.Version.HasLockPositions() {
-		lastPosition = 2 * (readNumber(store, []byte{versionKey}) + 1)
+		lastPosition = 2 * (GetVersion(store) + 1)
 	}
 	table.replaceRequests(session, ctx.Region, requests, lastPosition)
 	table.grantWaiters(ctx, session)
@@ -111,6 +113,11 @@ func RemoveInode(store kv.Writer, inode volume.InodeID) {
 		if table := loadTable(store, tableID{inode, kind}); len(table.holders) > 0 {
 			table.holders, table.waiters = nil, nil
 			saveTable(store, table)
+		}
+		for _, mode := range []lockrange.Mode{lockrange.Shared, lockrange.Exclusive} {
+			if key := encodeLastGrantKey(tableID{inode, kind}, mode); readNumber(store, key) != 0 {
+				store.Delete(key)
+			}
 		}
 	}
 }

@@ -26,6 +26,16 @@ const (
 	delegationPrefix
 	// enrollmentPrefix, session: a LockEnrollment.
 	enrollmentPrefix
+	// lastGrantPrefix, table ID, mode: the version at the last logged grant in that mode. The file's delegation counts as exclusive.
+	lastGrantPrefix
+	// delegationEndsPrefix, hash of a directory: a DelegationEnds.
+	delegationEndsPrefix
+	// proofPrefix, session: an UnclaimedLockProof.
+	proofPrefix
+	// proofSlotPrefix, slot: the session of a proof.
+	proofSlotPrefix
+	// proofCountKey: the number of proofs ever stored.
+	proofCountKey
 )
 
 // maxAbandonedCount bounds the abandoned holders of a shard before cluster version 5. Since then, one lasts as long as its inode.
@@ -55,9 +65,16 @@ func readNumber(store kv.Reader, key []byte) uint64 {
 	return 0
 }
 
+func writeNumber(store kv.Writer, key []byte, number uint64) {
+	store.Set(key, binary.BigEndian.AppendUint64(nil, number))
+}
+
+// GetVersion returns the version of the shard's lock tables.
+func GetVersion(store kv.Reader) uint64 { return readNumber(store, []byte{versionKey}) }
+
 func incrementCounter(store kv.Writer, key byte) uint64 {
 	count := readNumber(store, []byte{key}) + 1
-	store.Set([]byte{key}, binary.BigEndian.AppendUint64(nil, count))
+	writeNumber(store, []byte{key}, count)
 	return count
 }
 
@@ -122,7 +139,11 @@ func saveTable(store kv.Writer, table *table) (version uint64) {
 	} else {
 		kv.SetMessage(store, key, stored)
 	}
-	return incrementCounter(store, versionKey)
+	version = incrementCounter(store, versionKey)
+	for _, mode := range table.grantedModes {
+		writeNumber(store, encodeLastGrantKey(table.id, mode), version)
+	}
+	return version
 }
 
 func listSessionTables(store kv.Reader, session volume.SessionID) []tableID {

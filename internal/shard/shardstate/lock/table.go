@@ -25,6 +25,8 @@ type table struct {
 	waiters []*metapb.LockWaiter
 	// indexedSessions had an index key when the table was loaded.
 	indexedSessions map[volume.SessionID]bool
+	// grantedModes holds the modes of the requests that the entry has granted; see lastGrantPrefix.
+	grantedModes []lockrange.Mode
 }
 
 type holder struct {
@@ -94,11 +96,15 @@ func (table *table) countRanges() int {
 }
 
 // reclaim needs no conflict check: a conflicting grant would have erased the abandoned range.
-func (table *table) reclaim(actor *holder, ranges []lockrange.Range, isPartial bool) {
+// The client's ended session also counts as having held the whole file in unclaimedMode.
+func (table *table) reclaim(actor *holder, ranges []lockrange.Range, isPartial bool, unclaimedMode lockrange.Mode) {
 	if len(ranges) == 0 {
 		return
 	}
 	var abandoned lockrange.Set
+	if unclaimed := lockrange.WholeFile(unclaimedMode); unclaimedMode != lockrange.None && !table.isBlocked(actor, unclaimed) {
+		abandoned.Raise(unclaimed)
+	}
 	for _, holder := range table.holders {
 		if holder.isAbandoned && holder.clientID == actor.clientID {
 			for _, held := range holder.ranges {
@@ -131,9 +137,14 @@ func (table *table) isTakeover(target lockrange.Range) bool {
 	})
 }
 
-func (table *table) claim(actor *holder, target lockrange.Range) {
+// isBlocked reports whether a live session other than actor holds a range that conflicts with target.
+func (table *table) isBlocked(actor *holder, target lockrange.Range) bool {
 	request := &metapb.LockWaiter{Session: uint64(actor.session), Request: &metapb.LockRequest{Range: target.Encode()}}
-	if !slices.ContainsFunc(table.holders, func(holder *holder) bool { return holder.blocks(request) }) {
+	return slices.ContainsFunc(table.holders, func(holder *holder) bool { return holder.blocks(request) })
+}
+
+func (table *table) claim(actor *holder, target lockrange.Range) {
+	if !table.isBlocked(actor, target) {
 		table.grantRange(actor, target)
 	}
 }
@@ -240,7 +251,11 @@ func (table *table) grantWaiters(ctx Context, actor volume.SessionID) {
 				target = lockrange.WholeFile(target.Mode)
 			}
 			table.grantRange(grantee, target)
-			if ctx.OnGrant != nil && table.id.kind != metapb.LockKind_LOCK_KIND_MAPPING {
+			isAdvisory := table.id.kind != metapb.LockKind_LOCK_KIND_MAPPING
+			if isAdvisory && ctx.Version.ReclaimsUnclaimedLocks() && !slices.Contains(table.grantedModes, target.Mode) {
+				table.grantedModes = append(table.grantedModes, target.Mode)
+			}
+			if ctx.OnGrant != nil && isAdvisory {
 				ctx.OnGrant(table.id.inode, volume.Region(waiter.GetRegion()), target.Mode)
 			}
 		}
