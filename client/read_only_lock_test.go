@@ -9,9 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/testing/testcluster"
-	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 )
 
 // A read-only session cannot enroll, so its lock must end a delegation to its own region.
@@ -25,8 +23,7 @@ func TestReadOnlyLockEndsTheDelegationOfItsRegion(t *testing.T) {
 		for name, isHeld := range map[string]bool{"unlocked": false, "locked": true} {
 			t.Run(path+"/"+name, func(t *testing.T) {
 				runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-					host := cluster.NewClientWithIdentity("west", pki.Identity{Role: pki.RoleClient, Name: "reader", IsReadOnly: true})
-					reader := &testClient{Client: testclient.ConnectWithOptions(t, testclient.GetOptions(cluster, host)), t: t}
+					reader := connectReadOnly(t, cluster)
 					writer := delegate(t, cluster)
 					file := reader.open(path, os.O_RDONLY)
 					trySharedLock := func() (err error) {

@@ -155,6 +155,7 @@ Bugs:
 - [Later lock requests overtook earlier ones](bug-lock-order.md)
 - [A partition lost the locks beyond a count](bug-abandoned-lock-ring.md)
 - [A local lock that nobody took was lost (partly open)](bug-unclaimed-lock-lost.md)
+- [A read-only client could block writers for good](bug-read-only-lock-blocks-writers.md)
 - [Many open files stalled all locks](bug-lock-refresh-stall.md)
 - [Queries, non-blocking readers and signals starved a lock waiter](bug-lock-starvation.md)
 - [A daemon restart failed a lock wait, and PHP continued without the lock](bug-lock-wait-at-restart.md)

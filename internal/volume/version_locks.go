@@ -1,5 +1,13 @@
 package volume
 
+import "time"
+
+// ReadOnlyLockTerm is how long the shared lock of a read-only session may keep a writer out. The session is evicted afterwards.
+const ReadOnlyLockTerm = 30 * time.Second
+
+// BoundsReadOnlyLocks reports whether lock tables know their read-only sessions, and list those that block a writer.
+func (version ClusterVersion) BoundsReadOnlyLocks() bool { return version >= ClusterVersion5 }
+
 // HasLockPositions reports whether a lock request keeps its position among the waiters when it is queued again, and at a takeover.
 func (version ClusterVersion) HasLockPositions() bool { return version >= ClusterVersion5 }
 

@@ -53,6 +53,7 @@ type owner struct {
 	ranges lockrange.Set
 	// checkTime is the time of the first grant, or of the last ResetCheckTime.
 	checkTime time.Time
+	grantTime time.Time
 	// isLost is set if the ranges could not be reclaimed. They exclude no other owner.
 	isLost bool
 }
@@ -228,7 +229,7 @@ func (table *table) reconcile(now time.Time) *metapb.LockOperation {
 		return table.mayOvertake(request, now) && table.log.usable.Covers(request.target)
 	})
 	table.refuseNonblockingRequests()
-	return table.log.buildOperation(table.listLogRequests(now), table.listRefusals(), table.needsPosition(), now)
+	return table.log.buildOperation(table.listLogRequests(now), table.listRefusals(now), table.needsPosition(), now)
 }
 
 func (table *table) grantRequests(now time.Time, isEligible func(*request) bool) {
@@ -245,7 +246,7 @@ func (table *table) grantRequests(now time.Time, isEligible func(*request) bool)
 		}
 		grantee := table.owners[request.owner.ID]
 		if grantee == nil {
-			grantee = &owner{checkTime: now}
+			grantee = &owner{checkTime: now, grantTime: now}
 			table.owners[request.owner.ID] = grantee
 		} else if grantee.ranges.Exceeds(request.target) {
 			// A downgrade can unblock earlier requests.
@@ -304,12 +305,25 @@ func (table *table) refuseNonblockingRequests() {
 	}
 }
 
+// hasOverdueConflict reports whether a process that blocks target has had a lock on the file for volume.ReadOnlyLockTerm.
+func (table *table) hasOverdueConflict(target lockrange.Range, now time.Time) bool {
+	for _, owner := range table.owners {
+		if _, isFound := owner.ranges.FindConflict(target); isFound && !owner.isLost && now.Sub(owner.grantTime) >= volume.ReadOnlyLockTerm {
+			return true
+		}
+	}
+	return false
+}
+
 // listRefusals answers the non-blocking contenders that a local process blocks.
-func (table *table) listRefusals() (refusals []*metapb.LockRefusal) {
+func (table *table) listRefusals(now time.Time) (refusals []*metapb.LockRefusal) {
 	for _, contender := range table.log.getView().GetContenders() {
 		if request := contender.GetRequest(); request.GetIsNonblocking() && !table.log.isRefusalInFlight(contender) {
 			if conflict, isFound := table.findConflict(lockrange.Decode(request.GetRange()), nil); isFound {
-				refusals = append(refusals, &metapb.LockRefusal{Session: contender.GetSession(), RequestId: request.GetId(), Conflict: conflict.Range.Encode()})
+				refusals = append(refusals, &metapb.LockRefusal{
+					Session: contender.GetSession(), RequestId: request.GetId(), Conflict: conflict.Range.Encode(),
+					IsConflictOverdue: table.hasOverdueConflict(lockrange.Decode(request.GetRange()), now),
+				})
 			}
 		}
 	}

@@ -47,16 +47,19 @@ func (server *adminServer) EvictSession(ctx context.Context, request *controlpb.
 	}
 }
 
+func (service *Service) listShardLocks(ctx context.Context, request *controlpb.ShardRequest) (*controlpb.ListLocksResponse, error) {
+	selector := &replicaSelector{getNode: func(clusterMap *clusterpb.ClusterMap, region volume.Region) volume.NodeID {
+		return clustermap.GetShardNode(clusterMap, volume.ShardID(request.GetShard()), region)
+	}}
+	return callReplica(ctx, service, selector, shardAttemptTimeout, controlpb.ControlPeerClient.ListShardLocks, request)
+}
+
 func (server *adminServer) ListLocks(ctx context.Context, _ *controlpb.ListLocksRequest) (*controlpb.ListLocksResponse, error) {
 	listings := make([]*controlpb.ListLocksResponse, len(server.service.config.ClusterMap.Get().GetShards()))
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range volume.ShardID(len(listings)) {
-		selector := &replicaSelector{getNode: func(clusterMap *clusterpb.ClusterMap, region volume.Region) volume.NodeID {
-			return clustermap.GetShardNode(clusterMap, shard, region)
-		}}
 		group.Go(func() (err error) {
-			request := &controlpb.ShardRequest{Shard: uint32(shard)}
-			if listings[shard], err = callReplica(ctx, server.service, selector, shardAttemptTimeout, controlpb.ControlPeerClient.ListShardLocks, request); err != nil {
+			if listings[shard], err = server.service.listShardLocks(ctx, &controlpb.ShardRequest{Shard: uint32(shard)}); err != nil {
 				return fmt.Errorf("list the locks of shard %d: %w", shard, err)
 			}
 			return nil

@@ -61,6 +61,7 @@ func startLeader(replica *replica, term uint64) *leader {
 	started.goroutines.Go(started.snapshots.runSchedules)
 	started.goroutines.Go(started.expireSessions)
 	started.goroutines.Go(started.removeEndingSessions)
+	started.goroutines.Go(started.evictReadOnlyBlockers)
 	started.goroutines.Go(started.runRounds)
 	started.goroutines.Go(started.activateVersions)
 	started.goroutines.Go(started.coordinateTenants)

@@ -389,11 +389,13 @@ func (*ListLocksRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListLocksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Locks         []*metapb.InodeLocks   `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
-	IsTruncated   bool                   `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Locks       []*metapb.InodeLocks   `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	IsTruncated bool                   `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// The answer to ShardRequest.lists_read_only_blockers.
+	ReadOnlyBlockers []*metapb.ReadOnlyBlocker `protobuf:"bytes,3,rep,name=read_only_blockers,json=readOnlyBlockers,proto3" json:"read_only_blockers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListLocksResponse) Reset() {
@@ -438,6 +440,13 @@ func (x *ListLocksResponse) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
+}
+
+func (x *ListLocksResponse) GetReadOnlyBlockers() []*metapb.ReadOnlyBlocker {
+	if x != nil {
+		return x.ReadOnlyBlockers
+	}
+	return nil
 }
 
 type FinalizeRequest struct {
@@ -551,10 +560,11 @@ const file_internal_pb_controlpb_admin_proto_rawDesc = "" +
 	"\x13EvictSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\"\x16\n" +
 	"\x14EvictSessionResponse\"\x12\n" +
-	"\x10ListLocksRequest\"c\n" +
+	"\x10ListLocksRequest\"\xad\x01\n" +
 	"\x11ListLocksResponse\x12+\n" +
 	"\x05locks\x18\x01 \x03(\v2\x15.kivo.meta.InodeLocksR\x05locks\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\x11\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12H\n" +
+	"\x12read_only_blockers\x18\x03 \x03(\v2\x1a.kivo.meta.ReadOnlyBlockerR\x10readOnlyBlockers\"\x11\n" +
 	"\x0fFinalizeRequest\"I\n" +
 	"\x10FinalizeResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1b\n" +
@@ -580,21 +590,22 @@ func file_internal_pb_controlpb_admin_proto_rawDescGZIP() []byte {
 
 var file_internal_pb_controlpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_pb_controlpb_admin_proto_goTypes = []any{
-	(*StartIndexRequest)(nil),    // 0: kivo.control.StartIndexRequest
-	(*StartIndex)(nil),           // 1: kivo.control.StartIndex
-	(*ListSessionsRequest)(nil),  // 2: kivo.control.ListSessionsRequest
-	(*ListSessionsResponse)(nil), // 3: kivo.control.ListSessionsResponse
-	(*SessionStatus)(nil),        // 4: kivo.control.SessionStatus
-	(*EvictSessionRequest)(nil),  // 5: kivo.control.EvictSessionRequest
-	(*EvictSessionResponse)(nil), // 6: kivo.control.EvictSessionResponse
-	(*ListLocksRequest)(nil),     // 7: kivo.control.ListLocksRequest
-	(*ListLocksResponse)(nil),    // 8: kivo.control.ListLocksResponse
-	(*FinalizeRequest)(nil),      // 9: kivo.control.FinalizeRequest
-	(*FinalizeResponse)(nil),     // 10: kivo.control.FinalizeResponse
-	(*SessionRecord)(nil),        // 11: kivo.control.SessionRecord
-	(*ClientBuild)(nil),          // 12: kivo.control.ClientBuild
-	(*ClientLoad)(nil),           // 13: kivo.control.ClientLoad
-	(*metapb.InodeLocks)(nil),    // 14: kivo.meta.InodeLocks
+	(*StartIndexRequest)(nil),      // 0: kivo.control.StartIndexRequest
+	(*StartIndex)(nil),             // 1: kivo.control.StartIndex
+	(*ListSessionsRequest)(nil),    // 2: kivo.control.ListSessionsRequest
+	(*ListSessionsResponse)(nil),   // 3: kivo.control.ListSessionsResponse
+	(*SessionStatus)(nil),          // 4: kivo.control.SessionStatus
+	(*EvictSessionRequest)(nil),    // 5: kivo.control.EvictSessionRequest
+	(*EvictSessionResponse)(nil),   // 6: kivo.control.EvictSessionResponse
+	(*ListLocksRequest)(nil),       // 7: kivo.control.ListLocksRequest
+	(*ListLocksResponse)(nil),      // 8: kivo.control.ListLocksResponse
+	(*FinalizeRequest)(nil),        // 9: kivo.control.FinalizeRequest
+	(*FinalizeResponse)(nil),       // 10: kivo.control.FinalizeResponse
+	(*SessionRecord)(nil),          // 11: kivo.control.SessionRecord
+	(*ClientBuild)(nil),            // 12: kivo.control.ClientBuild
+	(*ClientLoad)(nil),             // 13: kivo.control.ClientLoad
+	(*metapb.InodeLocks)(nil),      // 14: kivo.meta.InodeLocks
+	(*metapb.ReadOnlyBlocker)(nil), // 15: kivo.meta.ReadOnlyBlocker
 }
 var file_internal_pb_controlpb_admin_proto_depIdxs = []int32{
 	4,  // 0: kivo.control.ListSessionsResponse.sessions:type_name -> kivo.control.SessionStatus
@@ -602,21 +613,22 @@ var file_internal_pb_controlpb_admin_proto_depIdxs = []int32{
 	12, // 2: kivo.control.SessionStatus.build:type_name -> kivo.control.ClientBuild
 	13, // 3: kivo.control.SessionStatus.load:type_name -> kivo.control.ClientLoad
 	14, // 4: kivo.control.ListLocksResponse.locks:type_name -> kivo.meta.InodeLocks
-	2,  // 5: kivo.control.SessionAdmin.ListSessions:input_type -> kivo.control.ListSessionsRequest
-	5,  // 6: kivo.control.SessionAdmin.EvictSession:input_type -> kivo.control.EvictSessionRequest
-	7,  // 7: kivo.control.SessionAdmin.ListLocks:input_type -> kivo.control.ListLocksRequest
-	9,  // 8: kivo.control.SessionAdmin.FinalizeUpgrade:input_type -> kivo.control.FinalizeRequest
-	0,  // 9: kivo.control.SessionAdmin.GetStartIndex:input_type -> kivo.control.StartIndexRequest
-	3,  // 10: kivo.control.SessionAdmin.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	6,  // 11: kivo.control.SessionAdmin.EvictSession:output_type -> kivo.control.EvictSessionResponse
-	8,  // 12: kivo.control.SessionAdmin.ListLocks:output_type -> kivo.control.ListLocksResponse
-	10, // 13: kivo.control.SessionAdmin.FinalizeUpgrade:output_type -> kivo.control.FinalizeResponse
-	1,  // 14: kivo.control.SessionAdmin.GetStartIndex:output_type -> kivo.control.StartIndex
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	15, // 5: kivo.control.ListLocksResponse.read_only_blockers:type_name -> kivo.meta.ReadOnlyBlocker
+	2,  // 6: kivo.control.SessionAdmin.ListSessions:input_type -> kivo.control.ListSessionsRequest
+	5,  // 7: kivo.control.SessionAdmin.EvictSession:input_type -> kivo.control.EvictSessionRequest
+	7,  // 8: kivo.control.SessionAdmin.ListLocks:input_type -> kivo.control.ListLocksRequest
+	9,  // 9: kivo.control.SessionAdmin.FinalizeUpgrade:input_type -> kivo.control.FinalizeRequest
+	0,  // 10: kivo.control.SessionAdmin.GetStartIndex:input_type -> kivo.control.StartIndexRequest
+	3,  // 11: kivo.control.SessionAdmin.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	6,  // 12: kivo.control.SessionAdmin.EvictSession:output_type -> kivo.control.EvictSessionResponse
+	8,  // 13: kivo.control.SessionAdmin.ListLocks:output_type -> kivo.control.ListLocksResponse
+	10, // 14: kivo.control.SessionAdmin.FinalizeUpgrade:output_type -> kivo.control.FinalizeResponse
+	1,  // 15: kivo.control.SessionAdmin.GetStartIndex:output_type -> kivo.control.StartIndex
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_admin_proto_init() }

@@ -176,6 +176,13 @@ func (m *ListLocksResponse) CloneVT() *ListLocksResponse {
 		}
 		r.Locks = tmpContainer
 	}
+	if rhs := m.ReadOnlyBlockers; rhs != nil {
+		tmpContainer := make([]*metapb.ReadOnlyBlocker, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ReadOnlyBlockers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -584,6 +591,18 @@ func (m *ListLocksResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReadOnlyBlockers) > 0 {
+		for iNdEx := len(m.ReadOnlyBlockers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReadOnlyBlockers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.IsTruncated {
 		i--
 		if m.IsTruncated {
@@ -817,6 +836,12 @@ func (m *ListLocksResponse) SizeVT() (n int) {
 	}
 	if m.IsTruncated {
 		n += 2
+	}
+	if len(m.ReadOnlyBlockers) > 0 {
+		for _, e := range m.ReadOnlyBlockers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1648,6 +1673,40 @@ func (m *ListLocksResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTruncated = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadOnlyBlockers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadOnlyBlockers = append(m.ReadOnlyBlockers, &metapb.ReadOnlyBlocker{})
+			if err := m.ReadOnlyBlockers[len(m.ReadOnlyBlockers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -257,10 +257,12 @@ func (x *RenewalBatchResult) GetResults() []*RenewalResult {
 }
 
 type ShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// ListShardLocks returns these instead of the locks. Since cluster version 5.
+	ListsReadOnlyBlockers bool `protobuf:"varint,2,opt,name=lists_read_only_blockers,json=listsReadOnlyBlockers,proto3" json:"lists_read_only_blockers,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ShardRequest) Reset() {
@@ -298,6 +300,13 @@ func (x *ShardRequest) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *ShardRequest) GetListsReadOnlyBlockers() bool {
+	if x != nil {
+		return x.ListsReadOnlyBlockers
+	}
+	return false
 }
 
 type CollectRequest struct {
@@ -498,9 +507,10 @@ const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12%\n" +
 	"\x0eactive_version\x18\x04 \x01(\rR\ractiveVersion\"K\n" +
 	"\x12RenewalBatchResult\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.kivo.control.RenewalResultR\aresults\"$\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.kivo.control.RenewalResultR\aresults\"]\n" +
 	"\fShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"0\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
+	"\x18lists_read_only_blockers\x18\x02 \x01(\bR\x15listsReadOnlyBlockers\"0\n" +
 	"\x0eCollectRequest\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\x06R\n" +

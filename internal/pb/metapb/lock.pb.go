@@ -376,9 +376,11 @@ type LockRefusal struct {
 	// The table is empty and its directory is delegated. The client asks for a write lease with locks. Since cluster version 2.
 	IsDelegated bool `protobuf:"varint,5,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	// The request is a query, and no other session holds a conflicting range. Since cluster version 3.
-	IsFree        bool `protobuf:"varint,6,opt,name=is_free,json=isFree,proto3" json:"is_free,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFree bool `protobuf:"varint,6,opt,name=is_free,json=isFree,proto3" json:"is_free,omitempty"`
+	// The process has held the conflicting lock for volume.ReadOnlyLockTerm. Since cluster version 5.
+	IsConflictOverdue bool `protobuf:"varint,7,opt,name=is_conflict_overdue,json=isConflictOverdue,proto3" json:"is_conflict_overdue,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LockRefusal) Reset() {
@@ -453,6 +455,13 @@ func (x *LockRefusal) GetIsFree() bool {
 	return false
 }
 
+func (x *LockRefusal) GetIsConflictOverdue() bool {
+	if x != nil {
+		return x.IsConflictOverdue
+	}
+	return false
+}
+
 // LockOperation changes a session's part of one lock table. Its parts apply in field order.
 type LockOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -481,8 +490,10 @@ type LockOperation struct {
 	IsReclaimPartial bool `protobuf:"varint,11,opt,name=is_reclaim_partial,json=isReclaimPartial,proto3" json:"is_reclaim_partial,omitempty"`
 	// The ended session that held reclaims under a write lease, without a confirmed claim. Since cluster version 5.
 	UnclaimedSession uint64 `protobuf:"varint,12,opt,name=unclaimed_session,json=unclaimedSession,proto3" json:"unclaimed_session,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node sets this for a read-only certificate. Since cluster version 5.
+	IsReadOnly    bool `protobuf:"varint,13,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockOperation) Reset() {
@@ -597,6 +608,13 @@ func (x *LockOperation) GetUnclaimedSession() uint64 {
 		return x.UnclaimedSession
 	}
 	return 0
+}
+
+func (x *LockOperation) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
 }
 
 // UnclaimedLockProof says that no other session has locked a file under a write lease of one generation since version.
@@ -1007,8 +1025,12 @@ type LockHolder struct {
 	IsAbandoned bool `protobuf:"varint,4,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	// The time of the entry that abandoned it. 0 before cluster version 5.
 	AbandonUnixNanoseconds int64 `protobuf:"fixed64,5,opt,name=abandon_unix_nanoseconds,json=abandonUnixNanoseconds,proto3" json:"abandon_unix_nanoseconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The session has a read-only certificate. Since cluster version 5.
+	IsReadOnly bool `protobuf:"varint,6,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// Such a session has refused a writer with is_conflict_overdue, and has returned no range since.
+	IsOverdue     bool `protobuf:"varint,7,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockHolder) Reset() {
@@ -1076,6 +1098,99 @@ func (x *LockHolder) GetAbandonUnixNanoseconds() int64 {
 	return 0
 }
 
+func (x *LockHolder) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
+}
+
+func (x *LockHolder) GetIsOverdue() bool {
+	if x != nil {
+		return x.IsOverdue
+	}
+	return false
+}
+
+// ReadOnlyBlocker is a read-only session that keeps a writer from a lock.
+type ReadOnlyBlocker struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Inode   uint64                 `protobuf:"fixed64,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	// The first request that it blocks, and that no writable session blocks. Unset if is_overdue.
+	WaiterSession uint64 `protobuf:"varint,3,opt,name=waiter_session,json=waiterSession,proto3" json:"waiter_session,omitempty"`
+	RequestId     uint64 `protobuf:"varint,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// See LockHolder.
+	IsOverdue     bool `protobuf:"varint,5,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadOnlyBlocker) Reset() {
+	*x = ReadOnlyBlocker{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadOnlyBlocker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadOnlyBlocker) ProtoMessage() {}
+
+func (x *ReadOnlyBlocker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadOnlyBlocker.ProtoReflect.Descriptor instead.
+func (*ReadOnlyBlocker) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReadOnlyBlocker) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ReadOnlyBlocker) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *ReadOnlyBlocker) GetWaiterSession() uint64 {
+	if x != nil {
+		return x.WaiterSession
+	}
+	return 0
+}
+
+func (x *ReadOnlyBlocker) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ReadOnlyBlocker) GetIsOverdue() bool {
+	if x != nil {
+		return x.IsOverdue
+	}
+	return false
+}
+
 // LockDelegation is the stored right of one generation to let its clients lock, without the log, the files that were created in a directory.
 type LockDelegation struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1095,7 +1210,7 @@ type LockDelegation struct {
 
 func (x *LockDelegation) Reset() {
 	*x = LockDelegation{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1222,7 @@ func (x *LockDelegation) String() string {
 func (*LockDelegation) ProtoMessage() {}
 
 func (x *LockDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1235,7 @@ func (x *LockDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockDelegation.ProtoReflect.Descriptor instead.
 func (*LockDelegation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockDelegation) GetRegion() uint32 {
@@ -1184,7 +1299,7 @@ type LockEnrollment struct {
 
 func (x *LockEnrollment) Reset() {
 	*x = LockEnrollment{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1311,7 @@ func (x *LockEnrollment) String() string {
 func (*LockEnrollment) ProtoMessage() {}
 
 func (x *LockEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1324,7 @@ func (x *LockEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEnrollment.ProtoReflect.Descriptor instead.
 func (*LockEnrollment) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockEnrollment) GetRegion() uint32 {
@@ -1244,7 +1359,7 @@ type YieldLocks struct {
 
 func (x *YieldLocks) Reset() {
 	*x = YieldLocks{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1371,7 @@ func (x *YieldLocks) String() string {
 func (*YieldLocks) ProtoMessage() {}
 
 func (x *YieldLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1384,7 @@ func (x *YieldLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLocks.ProtoReflect.Descriptor instead.
 func (*YieldLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *YieldLocks) GetScope() uint64 {
@@ -1298,7 +1413,7 @@ type InodeLocks struct {
 
 func (x *InodeLocks) Reset() {
 	*x = InodeLocks{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1425,7 @@ func (x *InodeLocks) String() string {
 func (*InodeLocks) ProtoMessage() {}
 
 func (x *InodeLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1438,7 @@ func (x *InodeLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeLocks.ProtoReflect.Descriptor instead.
 func (*InodeLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InodeLocks) GetInode() uint64 {
@@ -1370,7 +1485,7 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.kivo.meta.LockRequestR\arequest\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\rR\x06region\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xde\x01\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\x8e\x02\n" +
 	"\vLockRefusal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
@@ -1378,7 +1493,8 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\bconflict\x18\x03 \x01(\v2\x14.kivo.meta.LockRangeR\bconflict\x12(\n" +
 	"\x10is_inode_missing\x18\x04 \x01(\bR\x0eisInodeMissing\x12!\n" +
 	"\fis_delegated\x18\x05 \x01(\bR\visDelegated\x12\x17\n" +
-	"\ais_free\x18\x06 \x01(\bR\x06isFree\"\x85\x04\n" +
+	"\ais_free\x18\x06 \x01(\bR\x06isFree\x12.\n" +
+	"\x13is_conflict_overdue\x18\a \x01(\bR\x11isConflictOverdue\"\xa7\x04\n" +
 	"\rLockOperation\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12\x1b\n" +
@@ -1395,7 +1511,9 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\ris_withdrawal\x18\n" +
 	" \x01(\bR\fisWithdrawal\x12,\n" +
 	"\x12is_reclaim_partial\x18\v \x01(\bR\x10isReclaimPartial\x12+\n" +
-	"\x11unclaimed_session\x18\f \x01(\x04R\x10unclaimedSession\"f\n" +
+	"\x11unclaimed_session\x18\f \x01(\x04R\x10unclaimedSession\x12 \n" +
+	"\fis_read_only\x18\r \x01(\bR\n" +
+	"isReadOnly\"f\n" +
 	"\x12UnclaimedLockProof\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
 	"\n" +
@@ -1430,14 +1548,26 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\x04view\x18\x03 \x01(\v2\x13.kivo.meta.LockViewR\x04view\"m\n" +
 	"\tLockTable\x12/\n" +
 	"\aholders\x18\x01 \x03(\v2\x15.kivo.meta.LockHolderR\aholders\x12/\n" +
-	"\awaiters\x18\x02 \x03(\v2\x15.kivo.meta.LockWaiterR\awaiters\"\xce\x01\n" +
+	"\awaiters\x18\x02 \x03(\v2\x15.kivo.meta.LockWaiterR\awaiters\"\x8f\x02\n" +
 	"\n" +
 	"LockHolder\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x04R\bclientId\x12,\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x14.kivo.meta.LockRangeR\x06ranges\x12!\n" +
 	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\x128\n" +
-	"\x18abandon_unix_nanoseconds\x18\x05 \x01(\x10R\x16abandonUnixNanoseconds\"\xf9\x01\n" +
+	"\x18abandon_unix_nanoseconds\x18\x05 \x01(\x10R\x16abandonUnixNanoseconds\x12 \n" +
+	"\fis_read_only\x18\x06 \x01(\bR\n" +
+	"isReadOnly\x12\x1d\n" +
+	"\n" +
+	"is_overdue\x18\a \x01(\bR\tisOverdue\"\xa6\x01\n" +
+	"\x0fReadOnlyBlocker\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12%\n" +
+	"\x0ewaiter_session\x18\x03 \x01(\x04R\rwaiterSession\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\x04R\trequestId\x12\x1d\n" +
+	"\n" +
+	"is_overdue\x18\x05 \x01(\bR\tisOverdue\"\xf9\x01\n" +
 	"\x0eLockDelegation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
 	"\n" +
@@ -1486,7 +1616,7 @@ func file_internal_pb_metapb_lock_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_lock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_pb_metapb_lock_proto_goTypes = []any{
 	(LockKind)(0),              // 0: kivo.meta.LockKind
 	(LockMode)(0),              // 1: kivo.meta.LockMode
@@ -1502,10 +1632,11 @@ var file_internal_pb_metapb_lock_proto_goTypes = []any{
 	(*LockEvent)(nil),          // 11: kivo.meta.LockEvent
 	(*LockTable)(nil),          // 12: kivo.meta.LockTable
 	(*LockHolder)(nil),         // 13: kivo.meta.LockHolder
-	(*LockDelegation)(nil),     // 14: kivo.meta.LockDelegation
-	(*LockEnrollment)(nil),     // 15: kivo.meta.LockEnrollment
-	(*YieldLocks)(nil),         // 16: kivo.meta.YieldLocks
-	(*InodeLocks)(nil),         // 17: kivo.meta.InodeLocks
+	(*ReadOnlyBlocker)(nil),    // 14: kivo.meta.ReadOnlyBlocker
+	(*LockDelegation)(nil),     // 15: kivo.meta.LockDelegation
+	(*LockEnrollment)(nil),     // 16: kivo.meta.LockEnrollment
+	(*YieldLocks)(nil),         // 17: kivo.meta.YieldLocks
+	(*InodeLocks)(nil),         // 18: kivo.meta.InodeLocks
 }
 var file_internal_pb_metapb_lock_proto_depIdxs = []int32{
 	1,  // 0: kivo.meta.LockRange.mode:type_name -> kivo.meta.LockMode
@@ -1547,7 +1678,7 @@ func file_internal_pb_metapb_lock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_lock_proto_rawDesc), len(file_internal_pb_metapb_lock_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

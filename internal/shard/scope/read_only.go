@@ -27,6 +27,7 @@ func RefuseChange(request *metapb.Request) *metapb.Response {
 			return &metapb.Response{Id: request.Id, Result: result}
 		} else if isSharedLockOperation(lock) {
 			lock.MayEnroll = false // An enrolled session locks under exclusive write leases.
+			lock.IsReadOnly = true
 			return nil
 		}
 	}

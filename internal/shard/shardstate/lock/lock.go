@@ -53,7 +53,7 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 	table := loadTable(store, tableID{volume.InodeID(operation.GetInode()), operation.GetKind()})
 	isEmpty := len(table.holders) == 0
 	actor := table.ensureHolder(session)
-	actor.clientID = operation.GetClientId()
+	actor.clientID, actor.isReadOnly = operation.GetClientId(), operation.GetIsReadOnly() && ctx.Version.BoundsReadOnlyLocks()
 
 	if operation.GetClaim() != lockrange.None && ctx.IsEnrolled {
 		table.claim(actor, lockrange.WholeFile(operation.GetClaim()))
@@ -61,6 +61,7 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 	table.reclaim(actor, lockrange.DecodeAll(operation.GetReclaims()), ctx.Version >= volume.ClusterVersion3 && operation.GetIsReclaimPartial(), ctx.UnclaimedMode)
 	for _, downgrade := range operation.GetDowngrades() {
 		actor.ranges.Lower(lockrange.Decode(downgrade))
+		actor.isOverdue = false
 	}
 	if count := table.countRanges(); count > maxSplitRangeCount {
 		return &metapb.LockResult{Error: fmt.Sprintf("lock range count %d exceeds %d", count, maxSplitRangeCount)}

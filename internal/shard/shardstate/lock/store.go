@@ -36,6 +36,8 @@ const (
 	proofSlotPrefix
 	// proofCountKey: the number of proofs ever stored.
 	proofCountKey
+	// blockerPrefix, table ID: the table has a ReadOnlyBlocker.
+	blockerPrefix
 )
 
 // maxAbandonedCount bounds the abandoned holders of a shard before cluster version 5. Since then, one lasts as long as its inode.
@@ -98,11 +100,13 @@ func loadTable(store kv.Reader, id tableID) *table {
 		loaded.holders = append(loaded.holders, &holder{
 			session: session, clientID: message.GetClientId(),
 			ranges: lockrange.DecodeAll(message.GetRanges()), isAbandoned: message.GetIsAbandoned(), abandonUnixNanoseconds: message.GetAbandonUnixNanoseconds(),
+			isReadOnly: message.GetIsReadOnly(), isOverdue: message.GetIsOverdue(),
 		})
 		if !message.GetIsAbandoned() {
 			loaded.indexedSessions[session] = true
 		}
 	}
+	loaded.hadReadOnlyBlocker = len(loaded.listReadOnlyBlockers()) > 0
 	return loaded
 }
 
@@ -121,6 +125,7 @@ func saveTable(store kv.Writer, table *table) (version uint64) {
 		stored.Holders = append(stored.Holders, &metapb.LockHolder{
 			Session: uint64(holder.session), ClientId: holder.clientID,
 			Ranges: lockrange.EncodeAll(holder.ranges), IsAbandoned: holder.isAbandoned, AbandonUnixNanoseconds: holder.abandonUnixNanoseconds,
+			IsReadOnly: holder.isReadOnly, IsOverdue: holder.isOverdue,
 		})
 		if !holder.isAbandoned {
 			if !departed[holder.session] {
@@ -131,6 +136,12 @@ func saveTable(store kv.Writer, table *table) (version uint64) {
 	}
 	for session := range departed {
 		store.Delete(encodeSessionKey(session, table.id))
+	}
+
+	if hasBlocker := len(table.listReadOnlyBlockers()) > 0; hasBlocker && !table.hadReadOnlyBlocker {
+		store.Set(appendTableID([]byte{blockerPrefix}, table.id), nil)
+	} else if !hasBlocker && table.hadReadOnlyBlocker {
+		store.Delete(appendTableID([]byte{blockerPrefix}, table.id))
 	}
 
 	key := appendTableID([]byte{tablePrefix}, table.id)

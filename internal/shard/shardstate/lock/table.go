@@ -25,6 +25,8 @@ type table struct {
 	waiters []*metapb.LockWaiter
 	// indexedSessions had an index key when the table was loaded.
 	indexedSessions map[volume.SessionID]bool
+	// hadReadOnlyBlocker is set if the table had a key with blockerPrefix when it was loaded.
+	hadReadOnlyBlocker bool
 	// grantedModes holds the modes of the requests that the entry has granted; see lastGrantPrefix.
 	grantedModes []lockrange.Mode
 }
@@ -36,6 +38,7 @@ type holder struct {
 	isAbandoned bool
 	// abandonUnixNanoseconds is 0 before cluster version 5.
 	abandonUnixNanoseconds int64
+	isReadOnly, isOverdue  bool
 
 	// isChanged and refusals are not stored. They become the session's event.
 	isChanged bool
@@ -175,6 +178,7 @@ func (table *table) refuseNonblocking(actor *holder, refusal *metapb.LockRefusal
 		return waiter.GetSession() == refusal.GetSession() && waiter.GetRequest().GetId() == refusal.GetRequestId()
 	})
 	if index >= 0 && table.waiters[index].GetRequest().GetIsNonblocking() && actor.blocks(table.waiters[index]) {
+		actor.isOverdue = actor.isOverdue || actor.isReadOnly && refusal.GetIsConflictOverdue() && table.isBlockedOnlyByReadOnly(table.waiters[index])
 		table.refuseWaiter(table.waiters[index]).Conflict = refusal.GetConflict()
 		table.waiters = slices.Delete(table.waiters, index, index+1)
 	}
@@ -232,6 +236,10 @@ func (table *table) grantWaiters(ctx Context, actor volume.SessionID) {
 			_, hasConflict := grantee.ranges.FindConflict(target)
 			return hasConflict && waiter.GetRequest().GetIsFirstLock() && isBehind(earlier) && grantee.blocks(earlier)
 		}
+		// Read-only sessions could take turns to keep a writer out. The wait behind it is bounded, because they are evicted otherwise.
+		isStarved := func(earlier *metapb.LockWaiter) bool {
+			return isBehind(earlier) && table.isBlockedOnlyByReadOnly(earlier)
+		}
 		switch {
 		case isTest(waiter):
 			table.refuseWaiter(waiter).IsFree = true
@@ -241,6 +249,7 @@ func (table *table) grantWaiters(ctx Context, actor volume.SessionID) {
 			// The fault that ended the holder's session may have cut off the waiter too.
 			remaining, unconfirmed = append(remaining, waiter), append(unconfirmed, waiter)
 		case ctx.Version.HasLockPositions() && (slices.ContainsFunc(unconfirmed, isBehind) || slices.ContainsFunc(remaining, sharesBlocker)),
+			grantee.isReadOnly && len(grantee.ranges) == 0 && slices.ContainsFunc(remaining, isStarved),
 			!waiter.GetRequest().GetMayOvertake() && slices.ContainsFunc(remaining, isBehind):
 			remaining = append(remaining, waiter)
 		case table.countRanges() >= posix.MaxLockRangeCount:
