@@ -12,3 +12,5 @@
 - **Test.** `regression/locks/later_lock_request_overtakes.py`, `regression/locks/lock_waiter_loses_its_position.py` and `lockclient/order_test.go`.
 - **Cost** (counted in the code). Uncontended locks, and waiters within one mount, take no further entry. A request behind another waiter of a mount that lacks the range takes at most one.
   Waiters that alternate between mounts take one handover each, where a turn once served all of a mount's. A waiter that is cut off with the holder delays the others until its session ends.
+- **Cost** (measured in virtual time, with the fixture of `lockclient`: a round trip of 40 ms, three clients with ten writers each, locks of 5 ms, no saves). Without a pause between locks, the rate
+  falls from 111 to 76 per second. With random pauses of up to 1 s, it falls from 50 to 32. The entries per lock double, from 0.1 and 0.6.
