@@ -380,6 +380,7 @@ Bugs:
 
 ## Kubernetes, copy commands and the Go API
 
+- [Overlapping restores left temporary links](bug-overlapping-restores-leave-links.md)
 - [A watcher stalled after a gap, or exited after a restart](bug-watch-stalls-or-exits.md)
 - [The loop for `kivo watch` lost events](bug-watch-recipe-loses-events.md)
 - [`kivo extract` read archives unlike tar and unzip](bug-extract-differs-from-tar-and-unzip.md)

@@ -36,3 +36,5 @@ None in speed, by reading: only headers are treated differently. A script that s
 `internal/tools/archivetree/producers_test.go` compares names, types, modes, link counts, times and content with those of GNU tar and `unzip`, on 21 archives from tar, bsdtar,
 zip, 7-Zip, git and Python. The archives of Windows and macOS are built from their headers' layouts; neither system was run. The testers' scripts are
 `regression/connectors/extract_*.py`. Two more repeated them, and were run once.
+
+An independent test of the fix found that the rename dropped the mode, owner and group of a prepared destination, which both programs keep. The new root now takes them: `extract_drops_destination_permissions.py`.

@@ -38,3 +38,8 @@ A node of version 4 answers without the commit, and enforces no term.
 
 `regression/operator/revocation_misses_earlier_renewal.py`, `hung_disk_serves_revoked_certificate.py` and `cut_off_node_serves_revoked_certificate.py` fail on `272df086`.
 A session without a certificate needs a node of version 3, so `TestSessionOfUnknownCertificateIsAwaitedUntilItsRenewal` checks only the rule.
+
+An independent test of the fix found that a node checked an administrator only on arrival. A command that waited in a region that was cut off applied after the revocation.
+The command now names its caller, and the control log refuses it at apply. `kivo top` also listed paths there, and now needs the lease.
+`regression/operator/revoked_administrator_changes_later.py` and `cut_off_node_lists_paths_to_revoked_administrator.py` show these.
+`kivo status` and the repairs of one node, such as `trust-disk`, need no lease, since an operator needs them most without a quorum. So a cut-off node still takes them from a revoked administrator (by reading).

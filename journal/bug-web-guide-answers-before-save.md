@@ -51,3 +51,6 @@ and the targets of eight links. `mount.kivo` did not list `snapshots`, and refus
 `regression/programs/guide_loses_acknowledged_upload.py` and `guide_loses_acknowledged_session_update.py` run the guide's own code blocks in nginx and PHP-FPM, through a
 daemon's death and a partition. They and `fusermount_does_not_unmount_busy_mount.py` fail with the earlier text of the guides.
 `guide_drops_session_update_of_destructor.py` and `guide_gives_script_empty_request_body.py` fail with the first version of the fix.
+
+A second test found that the output callback saved a session that another handler held, and one that the script was about to abort after `ob_clean`.
+It now saves only its own, and not for discarded output: `guide_refuses_own_session_handler.py`, `guide_saves_aborted_session_change.py`.

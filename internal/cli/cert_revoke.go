@@ -129,7 +129,7 @@ func (cert *certOptions) newRevokeCommand() *cobra.Command {
 		Use:   "revoke {NAME | --id ID}",
 		Short: "Refuse a certificate of a client or an administrator for good, and end its sessions",
 		Long: `Refuse a certificate for good, with every renewal of it. Nodes close its connections within about 2 s.
-The command returns after about 11 s, when its sessions have ended, their locks are free, and no node serves it,
+The command returns after about 11 s, when its sessions have ended, their locks are free, and no node serves it a file,
 even one that is cut off. Its clients lose their unsaved writes.`,
 		Example: "  kivo cert revoke web\n  kivo cert revoke --id 5f0c1d2e3a4b6978",
 		Args:    cobra.MaximumNArgs(1),

@@ -5,3 +5,6 @@ func (version ClusterVersion) HasAccessControl() bool { return version >= Cluste
 
 // ExtendsRevocations reports whether the repetition of a revocation can make it cover its certificate's name.
 func (version ClusterVersion) ExtendsRevocations() bool { return version >= ClusterVersion5 }
+
+// ChecksAdministrators reports whether the control log refuses a command whose caller is revoked when it applies.
+func (version ClusterVersion) ChecksAdministrators() bool { return version >= ClusterVersion5 }

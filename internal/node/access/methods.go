@@ -42,9 +42,11 @@ var methodRules = map[string]methodRule{
 	controlpb.Control_UnlockMoves_FullMethodName:        writeRule,
 
 	// Package scope checks each request of the stream.
-	metapb.Metadata_Attach_FullMethodName:          streamRule,
-	metapb.BulkRead_DescribeEntries_FullMethodName: readRule,
-	metapb.Ownership_GetOwner_FullMethodName:       volumeReadRule,
+	metapb.Metadata_Attach_FullMethodName:           streamRule,
+	metapb.BulkRead_DescribeEntries_FullMethodName:  readRule,
+	metapb.Ownership_GetActivity_FullMethodName:     {readsWithoutSession: true},
+	metapb.Ownership_ListWriteLeases_FullMethodName: {readsWithoutSession: true},
+	metapb.Ownership_GetOwner_FullMethodName:        volumeReadRule,
 
 	chunkpb.Chunks_Upload_FullMethodName: writeRule,
 	// The chunk server asks MayRead for each chunk of the stream.

@@ -99,6 +99,19 @@ func (replica *replica) attachCaller(command *controlpb.Command) *controlpb.Comm
 	return attached
 }
 
+// getLoggedCaller returns the administrator of command, if the log's version checks that.
+func (replica *replica) getLoggedCaller(command *controlpb.Command) *controlpb.Caller {
+	if command.GetCaller() == nil || command.GetOpen() != nil {
+		return nil
+	}
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
+	if !replica.mu.state.getVersion().ChecksAdministrators() {
+		return nil
+	}
+	return command.Caller
+}
+
 type accessServer struct {
 	controlpb.UnimplementedAccessAdminServer
 	service *Service

@@ -170,7 +170,8 @@ type Command struct {
 	//	*Command_Snapshot
 	//	*Command_Access
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
-	// Accompanies open between nodes, and is never logged: the replica moves it to OpenCommand.caller if the log's version allows.
+	// With open, it is never logged: the replica moves it to OpenCommand.caller if the log's version allows.
+	// Otherwise it is the administrator, whose revocation refuses the command. Since cluster version 5.
 	Caller        *Caller `protobuf:"bytes,51,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

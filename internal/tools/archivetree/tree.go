@@ -61,8 +61,10 @@ type Inode struct {
 
 // Tree is the content of an archive. It is read-only once Read has returned.
 type Tree struct {
-	Root    *Inode
-	options Options
+	Root *Inode
+	// IsRootListed is set if an entry has given Root its attributes.
+	IsRootListed bool
+	options      Options
 	// contents holds the bytes of all files, back to back.
 	contents    *os.File
 	contentSize int64
@@ -136,6 +138,7 @@ func (tree *Tree) addMember(current member) error {
 		directory, err := tree.createDirectories(components)
 		if err == nil {
 			directory.Mode, directory.ModifyTime = current.mode&(syscall.S_IFMT|0o777), current.modifyTime
+			tree.IsRootListed = tree.IsRootListed || directory == tree.Root
 		}
 		return err
 	}

@@ -70,9 +70,9 @@ func Extract(ctx context.Context, archive Archive, destination string, options O
 			return fmt.Errorf("%s: %w", archive.Name, err)
 		}
 		defer tree.Close()
-		root, staging := &archiveDirectory{path: displayPath(archive.Name + ":"), inode: tree.Root, owner: owner}, &target{directory: parent}
+		root, staging := describeArchiveRoot(archive.Name, tree, owner, replaced), &target{directory: parent}
 		t.progress.Scanned.Add(1)
-		t.copyItems(ctx, staging, []item{{source: root.newEntry(selfName), parent: staging, name: stagingName, isOperand: true}})
+		t.copyItems(ctx, staging, []item{{source: root, parent: staging, name: stagingName, isOperand: true}})
 		staging.waitForAll()
 		cleanupCtx, cancel := newCleanupContext(ctx)
 		defer cancel()
@@ -87,6 +87,21 @@ func Extract(ctx context.Context, archive Archive, destination string, options O
 		return publicationErr
 	}
 	return err
+}
+
+// describeArchiveRoot keeps what tar and unzip keep of the directory replaced, which may be nil.
+func describeArchiveRoot(archiveName string, tree *archivetree.Tree, owner archiveOwner, replaced *entry) *entry {
+	if replaced != nil && replaced.Mode&syscall.S_ISGID != 0 {
+		owner.gid, owner.directoryBits = replaced.GID, syscall.S_ISGID
+	}
+	root := (&archiveDirectory{path: displayPath(archiveName + ":"), inode: tree.Root, owner: owner}).newEntry(selfName)
+	if replaced != nil && !tree.IsRootListed {
+		root.Mode = replaced.Mode
+	}
+	if replaced != nil && owner.uid == 0 {
+		root.UID, root.GID = replaced.UID, replaced.GID
+	}
+	return root
 }
 
 // newCleanupContext returns a context that ends cleanupTimeout after ctx.

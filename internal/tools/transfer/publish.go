@@ -70,7 +70,8 @@ func (t *transfer) publishInode(ctx context.Context, current item, isDirect bool
 	if err == nil && current.existing != nil {
 		t.recordRelease()
 	}
-	if err != nil {
+	// If another run has given the name to the same inode, the rename has removed nothing.
+	if err != nil || current.links != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 		defer cancel()
 		// If this fails too, the next run removes the file.

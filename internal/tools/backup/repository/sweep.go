@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -86,6 +87,8 @@ func (repository *Repository) Sweep(ctx context.Context, catalog *backuppb.Catal
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
+	// The originals come first: each frees space by itself, which a compacted pack may need.
+	slices.SortFunc(deferredNames, func(first, second string) int { return len(first) - len(second) })
 	for _, name := range deferredNames {
 		id, _, _ := parsePackName(name)
 		err := repository.compactPack(ctx, id, name, live.packs[id], freedSize)
