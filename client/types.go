@@ -88,6 +88,8 @@ type AttributeChange struct {
 	ModifyTime *time.Time
 	// IsTouch is set if both times are the current time. A [Caller] then needs write permission only, instead of ownership.
 	IsTouch bool
+	// IsModifyTimeCurrent is set if ModifyTime stands for the time of the change, as UTIME_NOW does. IsTouch implies it.
+	IsModifyTimeCurrent bool
 	// IsBufferable is set for a change through a descriptor, as by fchmod. If the file
 	// has buffered writes, the change then commits with them instead of before the call returns.
 	// It has no effect on a change that removes a bit of the mode, or replaces the owner or the group.

@@ -66,6 +66,7 @@ Bugs:
 - [A lost create was restored under another mount's lock, or past a `chmod`](bug-restored-create.md)
 - [Change times](bug-change-times.md)
 - [A delayed change kept its old time](bug-delayed-change-keeps-old-time.md)
+- [A touch lowered the mtime](bug-touch-lowers-modify-time.md)
 - [`close` changed the ctime of a truncation](bug-close-changes-time-of-truncation.md)
 - [A buffered `fchmod` admitted other mounts](bug-buffered-fchmod.md)
 - [The return of a lease waited for a right or a grant](bug-lease-return-waits-for-grant.md)
@@ -187,6 +188,8 @@ Bugs:
 - [A rename failed with EINVAL by an outdated ancestry](bug-rename-outdated-ancestry.md)
 - [RENAME_NOREPLACE saw both names of a moved file](bug-no-replace-sees-both-names.md)
 - [A busy mount gave a moved directory a second node](bug-busy-mount-splits-directory.md)
+- [A spent retry belonged to a thread, not to a call](bug-spent-retry.md)
+- [The supervisor followed an outdated path](bug-outdated-walk.md)
 - [After a scan, renames detached mounts and getcwd stayed wrong](bug-scan-evicts-used-names.md)
 - [A hidden caller detached the mount on a hard link (open for 3 s)](bug-hidden-caller-detaches-link.md)
 - [A listing started its timeouts after their lease](bug-listing-starts-late-timeouts.md)

@@ -219,6 +219,8 @@ func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {
 		Size:       getOptional(input.GetSize()),
 		AccessTime: getOptional(input.GetATime()),
 		ModifyTime: getOptional(input.GetMTime()),
+
+		IsModifyTimeCurrent: input.Valid&fuse.FATTR_MTIME_NOW != 0,
 	}
 }
 

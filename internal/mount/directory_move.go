@@ -58,10 +58,10 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		return directory, nil
 	}
 	if !call.MayBeRename() && tree.IsRenaming() && !isSupervisorThread(threadID) &&
-		handler.directoryWatcher.canMoveByRename(directory) && handler.retryAfterMove(directory, name.Directory, threadID) {
+		handler.directoryWatcher.canMoveByRename(directory) && handler.retryAfterMove(directory, name, threadID) {
 		return 0, syscall.ESTALE
 	}
-	if mayMove && handler.cache.names.canExpireEntries() && tree.BeginMove(request) {
+	if mayMove && handler.cache.names.canExpireEntries() && !handler.cache.names.removeEndedRetry(threadID).isForMove && tree.BeginMove(request) {
 		return handler.followMove(request), nil
 	}
 	// Another thread's move may have been confirmed during the probes.

@@ -115,6 +115,17 @@ func (watcher *directoryWatcher) moveEntries(ctx context.Context, path []pathCom
 	return err
 }
 
+// isOutdatedWalk reports whether a walk of the supervisor expects name to resolve to another inode than current, which is 0 for an absent name.
+// The true reply would invalidate the entry that the walk was to keep, and detach the mounts below it.
+func (watcher *directoryWatcher) isOutdatedWalk(name client.Name, current client.Inode) (isOutdated bool) {
+	watcher.walks.Range(func(key, _ any) bool {
+		path, _ := key.(*[]pathComponent)
+		isOutdated = slices.ContainsFunc(*path, func(component pathComponent) bool { return component.name == name && component.directory != current })
+		return !isOutdated
+	})
+	return isOutdated
+}
+
 // walkPath has the supervisor look up path, which makes d_splice_alias move each of its directories there.
 func (watcher *directoryWatcher) walkPath(path []pathComponent) error {
 	names := make([]string, len(path))
@@ -123,8 +134,10 @@ func (watcher *directoryWatcher) walkPath(path []pathComponent) error {
 	}
 	var err error
 	walked := make(chan struct{})
+	watcher.walks.Store(&path, nil)
 	go func() {
 		defer close(walked)
+		defer watcher.walks.Delete(&path)
 		err = watcher.link.WalkPath(supervisor.Target{NodeID: uint64(path[len(path)-1].directory), Path: strings.Join(names, "/")})
 	}()
 	// A walk through a stopped shard must not keep the slot.

@@ -35,6 +35,8 @@ type directoryWatcher struct {
 	link *supervisor.Link
 	// walkSlot is full during a walk. Two moves between parents would fail on each other's rename lock.
 	walkSlot chan struct{}
+	// walks has the paths of the walks in progress as keys of type *[]pathComponent. One that has timed out outlasts walkSlot.
+	walks sync.Map
 	// move is the supervisor's rename in progress. lacksFileHandles is set once it has been denied one.
 	move             atomic.Pointer[entryMove]
 	lacksFileHandles atomic.Bool

@@ -3,6 +3,8 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -66,6 +68,10 @@ func (handler *handler) serveMoveLookup(name client.Name, threadID uint32, out *
 			// Programs may have entered that alias.
 			return fuse.Status(supervisor.ErrRevalidation), true
 		}
+		if isCurrent, _ := handler.resolvesTo(handler.ctx, name, move.directory); !isCurrent {
+			// The directory has moved again during the wait for the rename lock.
+			return fuse.Status(supervisor.ErrRevalidation), true
+		}
 		handler.recordAbsence(name)
 		return fuse.OK, true
 	}
@@ -96,35 +102,80 @@ func (handler *handler) finishEntryMove(source, target client.Name) fuse.Status 
 	handler.names.RemoveName(source)
 	handler.names.AddMovedName(target, move.directory)
 	handler.tree.SetPosition(move.directory, target)
-	// target may be outdated after the wait for the lock.
+	// target may be outdated since its lookup.
 	handler.directoryWatcher.markDisplaced(move.directory)
 	return fuse.OK
 }
 
-// retryAfterMove reports whether the lookup in progress must fail with ESTALE. The kernel then repeats its path
-// walk without a lock, and a [walkBarrier] stops that in parent until directory has its current position.
-func (handler *handler) retryAfterMove(directory, parent client.Inode, threadID uint32) bool {
-	watcher, attributes := handler.directoryWatcher, handler.cache.attributes
-	if !handler.isFirstLookup() || handler.tree.HasUnconfirmedMove(threadID) || !handler.cache.names.claimKernelRetry(threadID) {
+// retryAfterMove reports whether the lookup of name that is in progress must fail with ESTALE. The kernel then repeats its path walk without a lock,
+// and a [walkBarrier] stops that before name until directory has its current position. No retry is left after that, so it waits for the rest of the path too.
+func (handler *handler) retryAfterMove(directory client.Inode, name client.Name, threadID uint32) bool {
+	watcher, attributes, names := handler.directoryWatcher, handler.cache.attributes, handler.cache.names
+	if !handler.isFirstLookup() || handler.tree.HasUnconfirmedMove(threadID) {
 		return false
 	}
-	barrier := attributes.addBarrier(parent, threadID)
-	attributes.expireAttributes(parent)
+	spent, isClaimed := names.claimKernelRetry(threadID)
+	if !isClaimed {
+		return false
+	}
+	barrier := attributes.addBarrier(name.Directory, threadID)
+	attributes.expireAttributes(name.Directory)
 	go func() {
 		defer attributes.releaseBarrier(barrier)
 		ctx, cancel := context.WithTimeout(context.Background(), maxEntryMoveTime)
 		defer cancel()
-		watcher.waitForPosition(ctx, directory)
+		if watcher.waitForPosition(ctx, directory) && !spent.call.MayBeRename() && watcher.correctPathSuffix(ctx, directory, name.Name, spent.call.Paths[0]) {
+			// Only a second race can fail the retry now. An identical later call is indistinguishable from it, and needs a retry of its own.
+			names.shortenKernelRetry(threadID, spent, time.Now().Add(replyProcessingTimeout))
+		}
 	}()
 	return true
 }
 
-// waitForPosition repeats correctPosition. An attempt does not count if a rename of the supervisor is still waiting for its locks.
-func (watcher *directoryWatcher) waitForPosition(ctx context.Context, directory client.Inode) {
+// correctPathSuffix corrects the positions of the directories that path may lead through after directory, which a walk has found under name.
+// It reports whether those are known to be all that the walk will pass.
+func (watcher *directoryWatcher) correctPathSuffix(ctx context.Context, directory client.Inode, name, path string) (isComplete bool) {
+	components := slices.DeleteFunc(strings.Split(path, "/"), func(component string) bool { return component == "" || component == "." })
+	// If path lacks name, a symbolic link has led to it, and any component may be that link.
+	hasName := slices.Contains(components, name)
+	isComplete = hasName
+	for index, component := range components {
+		if component == name || !hasName {
+			isComplete = watcher.correctDescendants(ctx, directory, components[index+1:]) && isComplete
+		}
+	}
+	return isComplete
+}
+
+// correctDescendants follows components from directory. It reports false at a symbolic link, at "..", and after a failure.
+func (watcher *directoryWatcher) correctDescendants(ctx context.Context, directory client.Inode, components []string) bool {
+	fileSystem := watcher.fileSystem
+	for _, component := range components {
+		if component == ".." {
+			return false
+		}
+		entry, err := fileSystem.inodes.LookupName(ctx, directory, component)
+		if err != nil {
+			return errors.Is(err, syscall.ENOENT)
+		}
+		if !entry.IsDirectory() {
+			return entry.Mode&syscall.S_IFMT != syscall.S_IFLNK
+		}
+		if fileSystem.tree.MayHaveOtherParent(entry.Inode, directory) && !watcher.waitForPosition(ctx, entry.Inode) {
+			return false
+		}
+		directory = entry.Inode
+	}
+	return true
+}
+
+// waitForPosition repeats correctPosition, and reports whether that has succeeded.
+// An attempt does not count if a rename of the supervisor is still waiting for its locks.
+func (watcher *directoryWatcher) waitForPosition(ctx context.Context, directory client.Inode) bool {
 	const maxAttemptCount = 3
 	for attemptCount := 0; attemptCount < maxAttemptCount && ctx.Err() == nil; {
 		if watcher.correctPosition(ctx, directory, false) == nil {
-			return
+			return true
 		}
 		if move := watcher.move.Load(); move == nil {
 			attemptCount++
@@ -135,4 +186,5 @@ func (watcher *directoryWatcher) waitForPosition(ctx context.Context, directory 
 			}
 		}
 	}
+	return false
 }

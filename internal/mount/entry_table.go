@@ -34,7 +34,7 @@ func newEntryTable() entryTable {
 		grants:          make(map[client.Name]entryGrant),
 		mutations:       make(map[client.Name]chan struct{}),
 		busyDirectories: make(map[client.Inode]time.Time),
-		renames:         renameRetries{sources: make(map[client.Name]time.Time), calls: make(map[renameCall]time.Time), spentThreads: make(map[uint32]time.Time)},
+		renames:         renameRetries{sources: make(map[client.Name]time.Time), calls: make(map[renameCall]time.Time), spentThreads: make(map[uint32]spentRetry)},
 	}
 }
 

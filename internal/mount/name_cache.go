@@ -70,6 +70,7 @@ func (cache *nameCache) endMutation(reply *reply) {
 
 // prepareRename returns the time until which a rename must wait, unless it must fail with ESTALE; see [renameRetries].
 func (cache *nameCache) prepareRename(threadID uint32, names []client.Name) (expiry time.Time, needsRetry bool) {
+	cache.removeEndedRetry(threadID)
 	cache.mu.Lock()
 	now := time.Now()
 	expiry = cache.entries.getLastExpiry(names, now)
@@ -88,25 +89,10 @@ func (cache *nameCache) prepareRename(threadID uint32, names []client.Name) (exp
 
 // refuseRename reports whether a lookup may fail a rename of one of names with ESTALE, which it may unless the call is a retry.
 func (cache *nameCache) refuseRename(threadID uint32, names []client.Name) bool {
+	cache.removeEndedRetry(threadID)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return cache.entries.renames.refuse(threadID, names, time.Now())
-}
-
-// claimKernelRetry is recordKernelRetry, but reports false if the thread's call may be a retry already.
-func (cache *nameCache) claimKernelRetry(threadID uint32) bool {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	return cache.entries.renames.claimRetry(threadID, time.Now())
-}
-
-// releaseKernelRetry is called by the request that ends a call of threadID.
-func (cache *nameCache) releaseKernelRetry(threadID uint32) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if threadID != 0 {
-		delete(cache.entries.renames.spentThreads, threadID)
-	}
 }
 
 // endRefusal follows a rename that prepareRename has let pass.
@@ -114,13 +100,6 @@ func (cache *nameCache) endRefusal(threadID uint32, names []client.Name) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.entries.renames.endRefusal(threadID, names)
-}
-
-// recordKernelRetry keeps prepareRename from refusing a call of threadID that the kernel may already have repeated.
-func (cache *nameCache) recordKernelRetry(threadID uint32) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	cache.entries.renames.spentThreads[threadID] = time.Now().Add(renameRetryTimeout)
 }
 
 // expectInheritedRetries keeps a restarted daemon from refusing a rename that its predecessor has refused. The kernel retries only once.

@@ -24,7 +24,7 @@ func (handler *handler) checkRenameAncestry(name client.Name, threadID uint32) e
 			return err
 		}
 		if attributes.Parent != position.Directory {
-			if handler.retryAfterMove(directory, name.Directory, threadID) {
+			if handler.retryAfterMove(directory, name, threadID) {
 				return syscall.ESTALE
 			}
 			break

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/threadinfo"
 )
 
 const (
@@ -21,6 +22,14 @@ type renameCall struct {
 	sourceName string
 }
 
+// spentRetry records that a call may be in the kernel's one retry. It says nothing about other calls of its thread.
+type spentRetry struct {
+	call     threadinfo.PathCall
+	deadline time.Time
+	// isForMove is set if retryAfterMove has spent it.
+	isForMove bool
+}
+
 // renameRetries keeps the kernel from moving a timeout to a name that no lease covers.
 //
 // The kernel moves an entry with its timeout, and a notification cannot reliably follow,
@@ -35,8 +44,8 @@ type renameRetries struct {
 	sources map[client.Name]time.Time
 	// calls holds the same deadlines by caller.
 	calls map[renameCall]time.Time
-	// spentThreads holds the same deadlines for threads whose retry a lookup may have used.
-	spentThreads map[uint32]time.Time
+	// spentThreads holds, by thread, the last call whose retry another request may have used.
+	spentThreads map[uint32]spentRetry
 	// inheritedDeadline is the deadline for retries of the renames that previous daemons refused.
 	// Their names are unknown, so no present name gets a timeout until then.
 	inheritedDeadline time.Time
@@ -48,21 +57,13 @@ type renameRetries struct {
 // refuse reports whether a rename of names that have a timeout must fail, which it does unless it is a retry.
 func (retries *renameRetries) refuse(threadID uint32, names []client.Name, now time.Time) bool {
 	call := renameCall{threadID, names[0].Name}
-	if _, isRetry := retries.calls[call]; isRetry || now.Before(retries.spentThreads[threadID]) {
+	if _, isRetry := retries.calls[call]; isRetry || now.Before(retries.spentThreads[threadID].deadline) {
 		return false
 	}
 	retries.calls[call] = now.Add(renameRetryTimeout)
 	for _, name := range names {
 		retries.sources[name] = now.Add(renameRetryTimeout)
 	}
-	return true
-}
-
-func (retries *renameRetries) claimRetry(threadID uint32, now time.Time) bool {
-	if now.Before(retries.spentThreads[threadID]) {
-		return false
-	}
-	retries.spentThreads[threadID] = now.Add(renameRetryTimeout)
 	return true
 }
 
@@ -97,6 +98,6 @@ func (retries *renameRetries) removeExpired(now time.Time) {
 		return
 	}
 	maps.DeleteFunc(retries.sources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
-	maps.DeleteFunc(retries.spentThreads, func(_ uint32, deadline time.Time) bool { return now.After(deadline) })
+	maps.DeleteFunc(retries.spentThreads, func(_ uint32, spent spentRetry) bool { return now.After(spent.deadline) })
 	maps.DeleteFunc(retries.calls, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
 }

@@ -83,27 +83,59 @@ func (call SystemCall) ReadRenameNames(threadID uint32) (source, target string, 
 	if !call.IsKnown || !call.MayBeRename() {
 		return "", "", false
 	}
+	paths := call.readPaths(threadID)
+	return path.Base(paths[0]), path.Base(paths[1]), paths[0] != "" && paths[1] != ""
+}
+
+// readPaths returns the first path of a call by path, and the second of a rename. A path in unreadable memory is "".
+func (call SystemCall) readPaths(threadID uint32) (paths [2]string) {
 	// The numbers of 32-bit calls collide with native ones, so the first argument tells rename from renameat: page 0 is never mapped.
 	addresses := [2]uint64{call.Arguments[0], call.Arguments[1]}
 	if first := call.Arguments[0]; first < pageSize || int64(first) == unix.AT_FDCWD || first == unix.AT_FDCWD&math.MaxUint32 {
 		addresses = [2]uint64{call.Arguments[1], call.Arguments[3]}
 	}
-	var names [2]string
-	for index, address := range addresses {
-		buffer := make([]byte, unix.PathMax)
-		local := unix.Iovec{Base: &buffer[0]}
-		local.SetLen(len(buffer))
-		size, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(buffer)}}, 0)
-		if err != nil {
-			return "", "", false
-		}
-		text, _, isTerminated := strings.Cut(string(buffer[:size]), "\x00")
-		if !isTerminated {
-			return "", "", false
-		}
-		names[index] = path.Base(text)
+	if paths[0] = readPath(threadID, addresses[0]); call.MayBeRename() {
+		paths[1] = readPath(threadID, addresses[1])
 	}
-	return names[0], names[1], true
+	return paths
+}
+
+func readPath(threadID uint32, address uint64) string {
+	buffer := make([]byte, unix.PathMax)
+	local := unix.Iovec{Base: &buffer[0]}
+	local.SetLen(len(buffer))
+	size, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(buffer)}}, 0)
+	if err != nil {
+		return ""
+	}
+	text, _, isTerminated := strings.Cut(string(buffer[:size]), "\x00")
+	if !isTerminated {
+		return ""
+	}
+	return text
+}
+
+// PathCall is a system call with its paths. The kernel's retry after ESTALE changes none of it. The zero value is an unknown call.
+type PathCall struct {
+	SystemCall
+	// Paths has the first path, and the second of a rename. An unreadable one is "".
+	Paths [2]string
+}
+
+// ReadPathCall adds the paths in the memory of threadID to call.
+func (call SystemCall) ReadPathCall(threadID uint32) PathCall {
+	if !call.IsKnown {
+		return PathCall{}
+	}
+	return PathCall{call, call.readPaths(threadID)}
+}
+
+// IsDistinctFrom reports whether two observations of one thread are known to be of different calls.
+func (call PathCall) IsDistinctFrom(other PathCall) bool {
+	isDistinctPath := func(index int) bool {
+		return call.Paths[index] != "" && other.Paths[index] != "" && call.Paths[index] != other.Paths[index]
+	}
+	return call.IsKnown && other.IsKnown && (call.SystemCall != other.SystemCall || isDistinctPath(0) || isDistinctPath(1))
 }
 
 // IsDescriptorChange reports whether the call is known to change attributes through a descriptor.

@@ -72,3 +72,19 @@ func TestOnlyADelayedCreateLosesTheChangeTimeOfItsOpen(t *testing.T) {
 		require.Equal(t, expectedChangeTime, changeTime)
 	}
 }
+
+func TestOnlyANamedTimeLowersTheModifyTime(t *testing.T) {
+	const second = time.Second
+	// Each call is at 1 s, and commits after a write of 2 s.
+	for namedTime, expectedTime := range map[time.Duration]time.Duration{second: 2*second + 1, second / 2: second / 2} {
+		f := newFixture(t)
+		f.writeAt(&metapb.Create{Directory: root, Name: []byte("file")}, 2*second, 2*second)
+		change := &metapb.AttributeChange{AccessTime: encodeOffset(namedTime), ModifyTime: encodeOffset(namedTime), ChangeTime: encodeOffset(second)}
+		entry := f.newChange(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: &metapb.Write{Inode: clockTestInode, Attributes: change}}})
+		entry.UnixNanoseconds = clockStartTime.Add(second).UnixNano()
+		require.Zero(t, f.apply(entry).Operation.Namespace.Errno)
+		attributes, _ := namespace.GetAttributes(f.store, clockTestInode)
+		require.Equal(t, encodeOffset(expectedTime).String(), attributes.ModifyTime.String())
+		require.Equal(t, encodeOffset(expectedTime).String(), attributes.AccessTime.String())
+	}
+}

@@ -26,10 +26,13 @@ func decideTimes(target writeTarget, write *metapb.Write, commitTime, previousMo
 		attributes.ChangeTime = commitTime
 	}
 	// A client sets both times to one reading of its clock, unless the caller has named an mtime.
-	isImplicit := write.Fence.GetIsAppend() || decodeTime(change.GetModifyTime()).Equal(decodeTime(change.GetChangeTime()))
+	isImplicit := write.Fence.GetIsAppend() && changesContent(write) || decodeTime(change.GetModifyTime()).Equal(decodeTime(change.GetChangeTime()))
 	// An mtime that is later than the ctime was set explicitly, and a write lowers it as on a local disk.
 	isPreviousImplicit := !isEarlier(previousChangeTime, previousModifyTime)
-	if !target.isNew && changesContent(write) && isImplicit && isPreviousImplicit && isEarlier(attributes.ModifyTime, previousModifyTime) {
+	if !target.isNew && isImplicit && isPreviousImplicit && isEarlier(attributes.ModifyTime, previousModifyTime) {
+		if change.GetAccessTime() != nil && decodeTime(attributes.AccessTime).Equal(decodeTime(attributes.ModifyTime)) {
+			attributes.AccessTime = commitTime // A touch sets equal times.
+		}
 		attributes.ModifyTime = commitTime
 	}
 }

@@ -1,0 +1,15 @@
+# A touch lowered the mtime
+
+- Found by: an independent test of changes of names and times. Version 4 has it too.
+- Symptom: a `touch` beside another mount's append lowered the mtime that `stat` had shown, by 1 s after a partition of 2 s.
+- Cause: the mount read its clock before it waited for the lease, and the shard took that reading for a time that the caller had named.
+- Invariant: only a time that a caller names lowers an mtime.
+- Fix: for `UTIME_NOW` the client sends one reading as mtime and ctime, as it does for a write. `decideTimes` applies its rule to changes without content too.
+- Tests: `leases/touch_moves_modify_time_back`; `TestOnlyANamedTimeLowersTheModifyTime` of `shardstate`.
+- Cost: none.
+- Left open, by reading: a buffered `fchmod` that follows a write or a `futimens` in one commit replaces its ctime, so that mtime counts as named.
+
+## Open: `close` raises the ctime of a delayed create
+
+`programs/close_changes_time_of_delayed_create` is expected to fail. It is the price of [the shard's clock](bug-delayed-change-keeps-old-time.md), and neither alternative was built.
+Keeping the ctime of the `open` makes incremental backups skip the file for good, which is worse. Waiting for the create in `fstat` adds a round trip to most creates, because most programs call `fstat` next.
