@@ -190,6 +190,7 @@ Bugs:
 - [A busy mount gave a moved directory a second node](bug-busy-mount-splits-directory.md)
 - [A spent retry belonged to a thread, not to a call](bug-spent-retry.md)
 - [The supervisor followed an outdated path](bug-outdated-walk.md)
+- [`link` reported an existing source as absent](bug-link-count-of-zero.md)
 - [After a scan, renames detached mounts and getcwd stayed wrong](bug-scan-evicts-used-names.md)
 - [A hidden caller detached the mount on a hard link (open for 3 s)](bug-hidden-caller-detaches-link.md)
 - [A listing started its timeouts after their lease](bug-listing-starts-late-timeouts.md)

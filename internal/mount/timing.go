@@ -44,6 +44,8 @@ const (
 	maxWalkBarrierTime = time.Second
 	// maxEntryMoveTime bounds the wait of a repeated path walk for an [entryMove]. The holder of the rename lock can wait for a stopped shard.
 	maxEntryMoveTime = 10 * time.Second
+	// maxLinkCountReloadTime bounds the wait of a link for reloadLinkCount. The holder of the inode's lock may wait for the link's directory.
+	maxLinkCountReloadTime = time.Second
 	// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during an allocation,
 	// and during a write through the page cache that extends the file. Either can wait for the fill.
 	// A read then fails with EINTR, but a page fault gets the padding.

@@ -157,7 +157,7 @@ func (mount *kernelMount) containsFile(descriptor int) bool {
 	return err == nil && unix.Mkdev(status.Dev_major, status.Dev_minor) == mount.deviceNumber
 }
 
-// reloadPermissions returns when the kernel has stored a mode and an owner that the inode had during the call.
+// reloadPermissions returns when the kernel has stored a mode and an owner that the inode had during the call, and no false link count of 0.
 // It fails with EAGAIN if the kernel keeps discarding the daemon's replies.
 func reloadPermissions(descriptor int) error {
 	for range maxReloadCount {
@@ -166,7 +166,7 @@ func reloadPermissions(descriptor int) error {
 			return err
 		}
 		stored, err := getStatus(descriptor, unix.AT_STATX_DONT_SYNC)
-		if err != nil || stored.Mode == replied.Mode && stored.Uid == replied.Uid && stored.Gid == replied.Gid {
+		if err != nil || stored.Mode == replied.Mode && stored.Uid == replied.Uid && stored.Gid == replied.Gid && (stored.Nlink != 0 || replied.Nlink == 0) {
 			return err
 		}
 	}
@@ -205,6 +205,6 @@ func runOnOpenFile(descriptor int, call func(file int) error) error {
 }
 
 func getStatus(descriptor, flags int) (status unix.Statx_t, err error) {
-	err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|flags, unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID|unix.STATX_SIZE, &status)
+	err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|flags, unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID|unix.STATX_SIZE|unix.STATX_NLINK, &status)
 	return status, err
 }

@@ -73,6 +73,12 @@ func (call SystemCall) MayBeRename() bool {
 	return !call.IsKnown || call.Number == unix.SYS_RENAMEAT || call.Number == unix.SYS_RENAMEAT2 || slices.Contains(renameCalls[runtime.GOARCH], call.Number)
 }
 
+// MayBeLink reports whether the call is unknown, or a native link or linkat.
+func (call SystemCall) MayBeLink() bool {
+	const amd64Link = 86
+	return !call.IsKnown || call.Number == unix.SYS_LINKAT || runtime.GOARCH == "amd64" && call.Number == amd64Link
+}
+
 // IsNoReplaceRename reports whether the call is known to be a native renameat2 with RENAME_NOREPLACE.
 func (call SystemCall) IsNoReplaceRename() bool {
 	return call.IsKnown && call.Number == unix.SYS_RENAMEAT2 && call.Arguments[4]&unix.RENAME_NOREPLACE != 0
