@@ -1,13 +1,20 @@
-# A busy mount gave a moved directory a second node
+# A busy mount gives a moved directory a second node
 
-- Found by: an independent test of the mount. It was listed as a limit of Linux, with one fix untried.
-- Symptom: another mount moved a directory to a new parent while this one kept renaming. The new path bypassed nested mounts, and `flock` had two holders.
-- Cause: only a lookup moved the kernel's entry, and `__d_unalias` does not wait for the rename lock.
-- Invariant: the move of an entry in use waits for the lock that it needs.
-- Fix: the supervisor calls `rename`, which queues for that lock. The daemon answers its lookups with the old state, without timeouts, and its `RENAME` without
-  a shard. The call has `RENAME_WHITEOUT`, which no daemon executes, so it cannot change the volume after a restart or a takeover either.
-  A program's lookup holds the lock of the new parent, and so cannot wait for that. It fails with `ESTALE`, and the kernel's retry waits in the parent's `GETATTR`.
-- Tests: `mount/busy_mount_splits_moved_directory`, which was a limit; `TestMovedNames/busy_rename_lock`, with a held lock and a nested mount.
-- Cost: the first lookup waits for the renames that are queued, at most 10 s instead of 0.2 s, and spends the kernel's retry. No request goes to a shard for the move.
-- Left open: a second node remains the fallback after 10 s, for a mount point, without file handles or kernel stacks, for a thread that may have spent its retry, and for a lookup
-  that may hold the rename lock itself (`mount/busy_mount_splits_moved_directory_of_hidden_caller`). By reading, also if the first local rename in 2 s begins just during the lookup.
+- Found by: an independent test of the mount. It is open: `mount/busy_mount_splits_moved_directory` is expected to fail.
+- Symptom: another mount moves a directory to a new parent while this one keeps renaming. The new path bypasses nested mounts, and `flock` has two holders.
+- Cause: only a lookup moves the kernel's entry, and `__d_unalias` does not wait for the rename lock.
+
+## The attempt that was undone
+
+The supervisor called `rename`, which queues for that lock. The daemon answered its lookups with the old state, and its `RENAME` without a shard.
+A program's lookup failed with `ESTALE`, and the kernel's retry waited in the parent's `GETATTR` for up to 10 s. The script passed, but plain use broke:
+
+| Failure | Cause | Repair |
+|---|---|---|
+| `ESTALE` on a path through two moved directories | The first had [spent the retry](bug-spent-retry.md) | The wait covered the rest of the path; the script passed |
+| A thread was protected once a minute | The same record | It ended with its call; the script passed |
+| A directory that moved away and back lost its nested mount | [An outdated path](bug-outdated-walk.md) | The target was checked under the lock; the script passed |
+| `ESTALE` after 11 s in two loaded runs of `make test-upgrade`, one without a fault | Inferred: the wait timed out, and the retry then tried a move | None. Why the rename took over 10 s is not known |
+
+The last row is a stall and a false error in plain use, and the old bug needs nested mounts or a lock on a directory. So the mechanism was deleted.
+[The patch](supervisor-rename.patch) restores it with the three repairs, and applies to the commit that added this patch. A next attempt must explain that stall, and keep a spent retry from `JoinMove`.

@@ -10,7 +10,7 @@ Each was checked against Debian's source of Linux 6.12. Scripts are in `regressi
 | Limit | Attempt | Result | Script |
 |---|---|---|---|
 | `syncfs` saves nothing: `fuse_sync_fs` sends no request ([more](syncfs.md)) | Keep a dirty page, so that `syncfs` waits for its write-back | On 7.3 it returned 0 after 1 ms, with the daemon paused. 6.12 writes back a copy of the page. | `syncfs_saves_nothing` |
-| A moved directory has two nodes, each with its own `flock`: `__d_unalias` only tries the rename lock | Refuse to open one node while the other is open | Plain listings got `ESTALE`; `TestNodeIdentityForInvisibleCallers` failed 3 of 3. A local rename by the supervisor, with invented replies, would wait for the lock; it [works](bug-busy-mount-splits-directory.md). | `busy_mount_splits_moved_directory` |
+| A moved directory has two nodes, each with its own `flock`: `__d_unalias` only tries the rename lock | Refuse to open one node while the other is open | Plain listings got `ESTALE`; `TestNodeIdentityForInvisibleCallers` failed 3 of 3. A local rename by the supervisor, with invented replies, would wait for the lock; it was [built and undone](bug-busy-mount-splits-directory.md). | `busy_mount_splits_moved_directory` |
 | A hidden caller's `O_PATH` descriptor or bind mount of a renamed file has a second node | Answer its lookup with `ESTALE` | The script passed, but a rename whose retry was spent failed with `ESTALE`, in 1 of 3 runs of `TestReusedNamesOfInvisibleCallers`. | `hidden_path_descriptor_of_renamed_file_is_stale` |
 
 The last two attempts ran in one build, so which failure belongs to which is inferred.

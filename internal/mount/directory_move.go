@@ -45,6 +45,7 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	}
 	// This precedes isRevalidation, whose notification can keep waiting for the lock.
 	mayMove := !call.MayBeRename() || !call.IsKnown && (isSupervisorThread(threadID) || handler.excludesRenames(name.Directory))
+	mayMove = mayMove && !handler.cache.names.removeEndedRetry(threadID).isForMove
 	request := dentry.MoveRequest{
 		Directory: directory, Root: client.Inode(handler.cache.root.Load()), Name: name, ThreadID: threadID, MayBeRename: call.MayBeRename(),
 	}
@@ -57,11 +58,7 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 		handler.confirmMove(directory, name)
 		return directory, nil
 	}
-	if !call.MayBeRename() && tree.IsRenaming() && !isSupervisorThread(threadID) &&
-		handler.directoryWatcher.canMoveByRename(directory) && handler.retryAfterMove(directory, name, threadID) {
-		return 0, syscall.ESTALE
-	}
-	if mayMove && handler.cache.names.canExpireEntries() && !handler.cache.names.removeEndedRetry(threadID).isForMove && tree.BeginMove(request) {
+	if mayMove && handler.cache.names.canExpireEntries() && tree.BeginMove(request) {
 		return handler.followMove(request), nil
 	}
 	// Another thread's move may have been confirmed during the probes.

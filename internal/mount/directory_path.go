@@ -104,15 +104,7 @@ func (watcher *directoryWatcher) moveEntries(ctx context.Context, path []pathCom
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	// A walk would probably fail while this mount is renaming, and leave the position uncertain.
-	if watcher.fileSystem.tree.IsRenaming() {
-		_ = watcher.moveByRename(path) // The walk shows the result.
-	}
-	err := watcher.walkPath(path)
-	if errors.Is(err, syscall.EAGAIN) && ctx.Err() == nil && watcher.moveByRename(path) == nil {
-		err = watcher.walkPath(path)
-	}
-	return err
+	return watcher.walkPath(path)
 }
 
 // isOutdatedWalk reports whether a walk of the supervisor expects name to resolve to another inode than current, which is 0 for an absent name.

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,9 +36,6 @@ type directoryWatcher struct {
 	walkSlot chan struct{}
 	// walks has the paths of the walks in progress as keys of type *[]pathComponent. One that has timed out outlasts walkSlot.
 	walks sync.Map
-	// move is the supervisor's rename in progress. lacksFileHandles is set once it has been denied one.
-	move             atomic.Pointer[entryMove]
-	lacksFileHandles atomic.Bool
 	// scheduleChanged holds at most one value.
 	scheduleChanged chan struct{}
 
@@ -100,13 +96,6 @@ func (watcher *directoryWatcher) handleRecall(invalidation *client.Invalidation)
 // mayBeInUseLocked reports false if the last scan did not find directory, and no path walk can have entered it since.
 func (watcher *directoryWatcher) mayBeInUseLocked(directory client.Inode, replyTime time.Time) bool {
 	return watcher.used[directory] || !replyTime.Add(maxKernelTimeout+replyProcessingTimeout+scanDelay).Before(watcher.usedTime)
-}
-
-// canMoveByRename reports whether directory may be in use, and an [entryMove] may work.
-func (watcher *directoryWatcher) canMoveByRename(directory client.Inode) bool {
-	watcher.mu.Lock()
-	defer watcher.mu.Unlock()
-	return !watcher.lacksFileHandles.Load() && len(watcher.fileSystem.tree.GroupByParent(nil, []client.Inode{directory}, watcher.mayBeInUseLocked)) > 0
 }
 
 // handleExpiry is called when no recall will arrive for the directories for which isAffected returns true.

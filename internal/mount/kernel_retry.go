@@ -34,29 +34,19 @@ func (cache *nameCache) recordKernelRetry(threadID uint32) {
 }
 
 // claimKernelRetry spends the retry of the call of threadID on a move. It reports false if that call may be a retry already.
-func (cache *nameCache) claimKernelRetry(threadID uint32) (_ spentRetry, isClaimed bool) {
+func (cache *nameCache) claimKernelRetry(threadID uint32) bool {
 	if !cache.removeEndedRetry(threadID).deadline.IsZero() {
-		return spentRetry{}, false
+		return false
 	}
-	return cache.setSpentRetry(threadID, spentRetry{call: readPathCall(threadID), isForMove: true}), true
+	cache.setSpentRetry(threadID, spentRetry{call: readPathCall(threadID), isForMove: true})
+	return true
 }
 
-func (cache *nameCache) setSpentRetry(threadID uint32, spent spentRetry) spentRetry {
+func (cache *nameCache) setSpentRetry(threadID uint32, spent spentRetry) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	spent.deadline = time.Now().Add(renameRetryTimeout)
 	cache.entries.renames.spentThreads[threadID] = spent
-	return spent
-}
-
-// shortenKernelRetry sets the deadline of spent, unless threadID has another record by now. It may run outside a request.
-func (cache *nameCache) shortenKernelRetry(threadID uint32, spent spentRetry, deadline time.Time) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if cache.entries.renames.spentThreads[threadID] == spent {
-		spent.deadline = deadline
-		cache.entries.renames.spentThreads[threadID] = spent
-	}
 }
 
 // releaseKernelRetry is called by the request that ends a call of threadID.

@@ -28,8 +28,6 @@ func TestMovedNames(t *testing.T) {
 	}
 	runOnCluster(t, func(cluster *testCluster) {
 		cluster.runInDirectory(t, "no_replace_races", testNoReplaceLoserFindsNoSource)
-		cluster.runInDirectory(t, "busy_rename_lock", testMovedDirectoriesBesideRenames)
-		cluster.runInDirectory(t, "two_moves_in_one_path", testPathThroughTwoMovedDirectories)
 		cluster.runInDirectory(t, "former_descendant", testRenameIntoFormerDescendant)
 		cluster.runInDirectory(t, "no_replace_stages", testNoReplaceFindsSourceThatHasMoved)
 	})
@@ -99,54 +97,6 @@ func mountMarker(t *testing.T, path string, finalPath string) {
 	require.NoError(t, unix.Mount("nested", path, "tmpfs", 0, "size=1m"))
 	t.Cleanup(func() { _, _ = unix.Unmount(path, unix.MNT_DETACH), unix.Unmount(finalPath, unix.MNT_DETACH) })
 	writeFile(t, path+"/marker", nil)
-}
-
-// repeatRenamesInWest keeps the kernel's rename lock busy until the test ends.
-func repeatRenamesInWest(t *testing.T, cluster *testCluster) {
-	cluster.makeDirectories(t, "0", "1")
-	for job := range 3 {
-		getPath := func(step int) string { return fmt.Sprint(cluster.west, "/", step%2, "/", job) }
-		writeFile(t, getPath(0), nil)
-		t.Cleanup(repeatInBackground(t, func(step int) error { return unix.Rename(getPath(step), getPath(step+1)) }))
-	}
-}
-
-// One stat passes two directories that have moved, and has only one retry.
-func testPathThroughTwoMovedDirectories(t *testing.T, cluster *testCluster) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	repeatRenamesInWest(t, cluster)
-	cluster.makeDirectories(t, "new")
-	for round := range 4 {
-		book, chapter, target := fmt.Sprint("/drafts/book", round), fmt.Sprint("/uploads/chapter", round), fmt.Sprint("/new/book", round)
-		cluster.makeDirectories(t, book, chapter+"/cache")
-		openFile(t, cluster.west+book, os.O_RDONLY)
-		held := openFile(t, cluster.west+chapter, os.O_RDONLY)
-		mountMarker(t, cluster.west+chapter+"/cache", fmt.Sprintf("/proc/self/fd/%d/cache", held.Fd()))
-		cluster.renameInEast(t, book, target)
-		cluster.renameInEast(t, chapter, target+"/chapter")
-		require.FileExists(t, cluster.west+target+"/chapter/cache/marker", "round %d", round)
-	}
-}
-
-// One thread opens several directories that have moved while local renames keep the kernel's rename lock busy.
-func testMovedDirectoriesBesideRenames(t *testing.T, cluster *testCluster) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	repeatRenamesInWest(t, cluster)
-	cluster.makeDirectories(t, "old", "new")
-	for round := range 4 {
-		source, target := fmt.Sprint("/old/", round), fmt.Sprint("/new/job", round)
-		cluster.makeDirectories(t, source+"/cache")
-		first := openFile(t, cluster.west+source, os.O_RDONLY)
-		require.NoError(t, unix.Flock(int(first.Fd()), unix.LOCK_EX))
-		mountMarker(t, cluster.west+source+"/cache", cluster.west+target+"/cache")
-		cluster.renameInEast(t, source, target)
-		requireSameNode(t, first, openFile(t, cluster.west+target, os.O_RDONLY))
-		require.FileExists(t, cluster.west+target+"/cache/marker")
-		require.NoDirExists(t, cluster.west+source)
-		require.DirExists(t, cluster.europe+target)
-	}
 }
 
 // buildWithSmallNameLimits returns a kivo that keeps 16 records of nodes and directories, and 2 names of each.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"syscall"
 
 	"github.com/kivane/kivo/client"
@@ -24,7 +25,7 @@ func (handler *handler) checkRenameAncestry(name client.Name, threadID uint32) e
 			return err
 		}
 		if attributes.Parent != position.Directory {
-			if handler.retryAfterMove(directory, name, threadID) {
+			if handler.retryAfterMove(directory, name.Directory, threadID) {
 				return syscall.ESTALE
 			}
 			break
@@ -48,4 +49,27 @@ func (fileSystem *fileSystem) hasLeasedPath(directory, root client.Inode) bool {
 		directory = position.Directory
 	}
 	return false
+}
+
+// retryAfterMove reports whether the lookup in progress must fail with ESTALE. The kernel then repeats its path
+// walk without a lock, and a [walkBarrier] stops that in parent until directory has its current position.
+func (handler *handler) retryAfterMove(directory, parent client.Inode, threadID uint32) bool {
+	const maxAttemptCount = 3
+	attributes := handler.cache.attributes
+	if !handler.isFirstLookup() || handler.tree.HasUnconfirmedMove(threadID) || !handler.cache.names.claimKernelRetry(threadID) {
+		return false
+	}
+	barrier, watcher := attributes.addBarrier(parent, threadID), handler.directoryWatcher
+	attributes.expireAttributes(parent)
+	go func() {
+		defer attributes.releaseBarrier(barrier)
+		ctx, cancel := context.WithTimeout(context.Background(), maxEntryMoveTime)
+		defer cancel()
+		for range maxAttemptCount {
+			if watcher.correctPosition(ctx, directory, false) == nil {
+				return
+			}
+		}
+	}()
+	return true
 }

@@ -40,9 +40,9 @@ const (
 	// maxWatchTime bounds the wait of a watch for the kernel's pages and size, whose locks a request that waits for the writer can hold.
 	// It also bounds the attempts at a node of cluster version 4, and the delay of a daemon's first reply.
 	maxWatchTime = time.Second
-	// maxWalkBarrierTime bounds each walk and rename of the supervisor for a [walkBarrier]. A waiter of the barrier may hold its locks.
+	// maxWalkBarrierTime bounds each walk of the supervisor for a [walkBarrier]. A waiter of the barrier may hold its locks.
 	maxWalkBarrierTime = time.Second
-	// maxEntryMoveTime bounds the wait of a repeated path walk for an [entryMove]. The holder of the rename lock can wait for a stopped shard.
+	// maxEntryMoveTime bounds the wait of a repeated path walk in retryAfterMove. The correction can wait for a stopped shard.
 	maxEntryMoveTime = 10 * time.Second
 	// maxLinkCountReloadTime bounds the wait of a link for reloadLinkCount. The holder of the inode's lock may wait for the link's directory.
 	maxLinkCountReloadTime = time.Second

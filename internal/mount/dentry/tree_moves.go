@@ -49,38 +49,12 @@ func (tree *Tree) NoteRefusedRename() {
 	tree.renameTime = time.Now()
 }
 
-// IsRenaming reports whether the kernel's rename lock is held, or has been within MoveTimeouts.Quiet.
-func (tree *Tree) IsRenaming() bool {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	return tree.renameCount > 0 || time.Since(tree.renameTime) < tree.timeouts.Quiet
-}
-
 // HasUnconfirmedMove reports whether a move may have failed the thread's lookup, which would then be in the kernel's retry.
 func (tree *Tree) HasUnconfirmedMove(threadID uint32) bool {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	attempt, isUnconfirmed := tree.attempts[threadID]
 	return isUnconfirmed && time.Since(attempt.startTime) <= tree.timeouts.Retry
-}
-
-// MayHaveOtherParent reports whether directory has a position that is uncertain or not in parent.
-func (tree *Tree) MayHaveOtherParent(directory, parent client.Inode) bool {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	known, isKnown := tree.positions.Peek(directory)
-	return isKnown && (known.isUncertain || known.Name.Directory != parent)
-}
-
-// SetPosition follows a rename that is known to have moved the node of directory to name.
-func (tree *Tree) SetPosition(directory client.Inode, name client.Name) {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	if known, isKnown := tree.positions.Get(directory); isKnown {
-		tree.setNameLocked(directory, known, name)
-		known.isMoving, known.isUncertain = false, false
-		tree.shared.SetParentHint(uint64(directory), uint64(name.Directory))
-	}
 }
 
 // MoveRequest is a lookup that finds directory under a new parent.

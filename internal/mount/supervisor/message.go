@@ -49,8 +49,6 @@ const (
 	kindCheckParent
 	// The daemon asks for a lookup of the path in text.
 	kindWalkPath
-	// The daemon asks for a rename of a directory to the name in text, in ParentID.
-	kindMoveEntry
 	// The daemon passes a socket for the write-backs of an inode.
 	kindServeWriteBacks
 	// The supervisor has completed the notification with the same ID.

@@ -134,10 +134,6 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			})
 		case kindWalkPath:
 			go daemon.walkPath(request)
-		case kindMoveEntry:
-			go daemon.runNotification(request.ID, daemon.walkSlots, func() error {
-				return daemon.supervisor.mount.moveEntry(request.NodeID, request.ParentID, request.text)
-			})
 		case kindServeWriteBacks:
 			for _, socket := range request.descriptors {
 				go daemon.serveWriteBacks(request.getTarget(), socket)
