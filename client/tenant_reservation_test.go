@@ -54,6 +54,34 @@ func TestOverwriteKeepsItsQuotaUntilRelease(t *testing.T) {
 	})
 }
 
+func TestDescriptorHoldsOnlyItsOwnReservation(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const size = 2 << 20
+		ctx, admin := t.Context(), connectAdmin(t, cluster)
+		blog := testclient.ConnectWithOptions(t, testclient.GetOptions(cluster, createTenant(t, cluster, admin, "blog", client.Quota{Size: 4 * size})))
+		requireSizeAfterTruncation := func(expected uint64) {
+			t.Helper()
+			require.NoError(t, blog.WriteFile(ctx, "log", nil, 0o666))
+			requireUsedSize(t, admin, expected)
+		}
+		require.NoError(t, blog.WriteFile(ctx, "log", make([]byte, size), 0o666))
+		handle, _, err := blog.Inodes().Open(ctx, resolveInode(t, blog, "log"), os.O_WRONLY)
+		require.NoError(t, err)
+		defer handle.Release()
+
+		require.NoError(t, handle.Truncate(ctx, 0))
+		require.NoError(t, handle.Sync(ctx))
+		requireSizeAfterTruncation(size)
+		for range 2 { // The first append ends the overwrite. The second has only its own reservation.
+			require.NoError(t, handle.AdmitAppend(ctx, size))
+			require.NoError(t, handle.Append(ctx, make([]byte, size)))
+			require.NoError(t, handle.Sync(ctx))
+			requireSizeAfterTruncation(0)
+		}
+		requireCleanFsck(t, cluster)
+	})
+}
+
 func TestReservationEndsWithItsSession(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const limit = 4 << 20

@@ -376,6 +376,9 @@ Bugs:
 - [Backups](backups.md)
 - [Tenants and quotas](tenants.md)
 - [An overwrite in a full tenant emptied the file](bug-overwrite-in-full-tenant.md)
+- [Truncating an open log freed no quota](bug-truncation-of-open-log-frees-no-quota.md)
+- [A truncated file grew back beyond the quota](bug-truncated-file-regrows-beyond-quota.md)
+- [Open: truncations that keep or free the wrong quota](bug-open-truncations-under-quota.md)
 - [Large appends exceeded a quota several times over](bug-large-appends-exceed-quota.md)
 - [Space that another shard had freed was refused](bug-freed-quota-is-refused.md)
 - [An append past 1 PiB was lost, and failed unrelated locks](bug-append-past-size-limit.md)

@@ -3,6 +3,7 @@ package writeback
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/kivane/kivo/internal/client/writelease"
@@ -54,8 +55,10 @@ func (quota *fileQuota) isReplyOutdated(answered *commit, allowance *metapb.Writ
 	return allowance == nil && quota.leaseAllowance != nil && (answered.lease == nil || answered.lease.GetAllowance() != quota.leaseAllowance)
 }
 
-// updateQuotaLocked records allowance, which may be nil. One from a lease can be older than the last reply, so it raises nothing.
-func (file *File) updateQuotaLocked(allowance *metapb.WriteAllowance, isFromReply bool) {
+// updateQuotaLocked records allowance, which may be nil, from the reply to answered.
+// If answered is nil, allowance is from a lease. It can then be older than the last reply, so it raises nothing.
+func (file *File) updateQuotaLocked(allowance *metapb.WriteAllowance, answered *commit) {
+	isFromReply := answered != nil
 	if file.quota.account = nil; allowance == nil {
 		return
 	}
@@ -72,9 +75,15 @@ func (file *File) updateQuotaLocked(allowance *metapb.WriteAllowance, isFromRepl
 	file.quota.account = account
 	if commitCount := len(file.queue.Commits()); commitCount == 0 || isFromReply && commitCount == 1 {
 		file.quota.size = allowance.FileSize
-	} else if isFromReply {
+	} else if isFromReply && !file.hasTruncationAfterLocked(answered) {
 		file.quota.size = max(file.quota.size, allowance.FileSize)
 	}
+}
+
+// hasTruncationAfterLocked reports whether a commit behind answered replaces the size that the reply to answered shows.
+func (file *File) hasTruncationAfterLocked(answered *commit) bool {
+	commits := file.queue.Commits()
+	return slices.ContainsFunc(commits[slices.Index(commits, answered)+1:], func(later *commit) bool { return later.batch.HasTruncation() })
 }
 
 // observeLeaseLocked records what the grant of lease has reported.
@@ -82,7 +91,7 @@ func (file *File) observeLeaseLocked(lease *writelease.Lease) {
 	file.isNearSizeLimit = file.isNearSizeLimit || lease.IsNearSizeLimit()
 	if allowance := lease.GetAllowance(); allowance != file.quota.leaseAllowance {
 		file.quota.leaseAllowance, file.quota.reservedSize = allowance, 0
-		file.updateQuotaLocked(allowance, false)
+		file.updateQuotaLocked(allowance, nil)
 	}
 }
 
