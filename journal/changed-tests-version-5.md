@@ -8,6 +8,7 @@ The rule: no limit, timing, workload or seed changes to make a test pass, and a 
 | Test | What it had lost | Repair |
 |---|---|---|
 | `hung_disk_serves_revoked_certificate`, and its cut-off variant | It waited 5 s for a forbidden read, not 20 s | 20 s again |
+| `link_of_appended_file_reports_absent_source` | It ran its race for 30 s, not 60 s | 60 s again |
 | `revocation_misses_earlier_renewal` | The assertion that the latest renewal is refused too | Restored |
 | `TestCreateThatOutlastsTheTombstonesIsRefused` | That tombstones stay while a region is expired. Logs of version 4 still have that rule | `TestOnlyVersion4KeepsTombstonesWhileARegionIsExpired` |
 | `TestVersionRisesOnlyByFinalizationOnEveryNode` | The kind of its first error, which has changed on purpose | It requires the new message |
@@ -33,6 +34,8 @@ The rule: no limit, timing, workload or seed changes to make a test pass, and a 
 - `TestAttributesSetWhileWritingSurviveClose` (4 commits, not 2) and `TestOnlyAStatAfterAWriteAddsACommit` (an `fchmod` that adds access): the cost of a fix, with `access_removal_test.go` for the other case.
 - `TestEqualAttributesProveNoLink`, the stripped component in `TestEveryFormatYieldsTheSameTree`, and the ctime in `TestBackgroundChangeTimeNeverGoesBack`: the old expectations were the bugs.
 - `acceptance.pml` follows the rule of version 5. The simulation's linearizability check and its uploads are stricter. The shard's checker skips only watch requests, which no earlier test there sent.
+- `testMovedDirectoriesBesideRenames` went with the supervisor's rename. `busy_mount_splits_moved_directory` is that of the release again, and is listed as an open bug.
+- `killed_daemon_fails_direct_read` changed its workload because it passed without the fix. Its first form passes too.
 - The other reproducers changed only in wording, in shared setup, or to a stricter assertion.
 - No script of `regression/programs` was found to lose its trigger. The uploads of PHP use `O_EXCL`. Of those with a plain create, four were run with a trace of `close`, and each still lost its writes.
   They do not require that, so they would pass if a write were committed before the kill.

@@ -2,7 +2,7 @@
 
 Trigger: no fault. East and west append to a log, and europe follows it. West adds a second link. After that has returned, europe
 removes the second link, and then links the log's permanent name to a new one.
-Promises D2 and V11: the source has existed throughout.
+The source has existed throughout.
 Expected: every link succeeds.
 Control: nobody appends.
 """
@@ -15,7 +15,7 @@ from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
 
-LOG_COUNT, DURATION_SECONDS = 4, 30
+LOG_COUNT, DURATION_SECONDS = 4, 60
 
 
 def append_records(path: Path, deadline: float) -> None:
