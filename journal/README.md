@@ -488,6 +488,7 @@ Bugs:
 
 ## Testing and the code
 
+- [The audit read half a terabyte of holes](bug-audit-reads-sparse-file.md)
 - [Verification](verification.md)
 - [A simulation that replays from a seed](simulation.md)
 - [Which test guards which guarantee](guarantees-and-tests.md)

@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -16,6 +18,9 @@ import (
 
 	"github.com/kivane/kivo/internal/tools/verify/history"
 )
+
+// maxDenseSize is above the size of any file that a workload writes whole. Larger ones are mostly holes, of up to maxSparseSize bytes.
+const maxDenseSize = 1 << 30
 
 // waitForAgreement returns Config.AuditDelay after the mount has first answered, which shows that it has a session.
 func waitForAgreement(c *client) {
@@ -70,14 +75,37 @@ func computeDigest(path string, mode fs.FileMode) (digest uint64, names []string
 	default:
 		hasher := xxh3.New()
 		err = useFile(path, os.O_RDONLY, func(file *os.File) error {
-			var reader io.Reader = file
-			if isSize(path) {
-				// Such a file is a hole of up to maxSparseSize bytes.
-				reader = io.LimitReader(file, maxContentSize)
+			if info, err := file.Stat(); err != nil {
+				return err
+			} else if info.Size() > maxDenseSize {
+				return copyNonzeroBlocks(hasher, file)
 			}
-			_, err := io.Copy(hasher, reader)
+			_, err := io.Copy(hasher, file)
 			return err
 		})
 		return hasher.Sum64(), nil, err
+	}
+}
+
+// copyNonzeroBlocks writes the offset and the content of each block of file that has more than zeros. So the output does not depend on where file reports holes.
+func copyNonzeroBlocks(output io.Writer, file *os.File) error {
+	block := make([]byte, 4<<10)
+	for offset := int64(0); ; offset += int64(len(block)) {
+		dataOffset, err := file.Seek(offset, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		offset = dataOffset - dataOffset%int64(len(block))
+		count, err := file.ReadAt(block, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if content := bytes.TrimRight(block[:count], "\x00"); len(content) > 0 {
+			if _, err := fmt.Fprintf(output, "%d:%s", offset, content); err != nil {
+				return err
+			}
+		}
 	}
 }
