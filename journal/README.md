@@ -87,7 +87,8 @@ Bugs:
 - [The release of a mapping consumed the report of a loss](bug-release-consumes-loss.md)
 - [A lost overwrite kept the new mtime](bug-attributes-follow-lost-writes.md)
 - [`tar --sparse` archived zeros for a mapped file](bug-block-count-omits-stores.md)
-- [A daemon's death failed the readers of a log](bug-restart-fails-readers.md)
+- [A daemon's death fails the readers of a log (open)](bug-restart-fails-readers.md)
+- [A reader of lost writes read on after a daemon's death](bug-restart-spares-reader-of-lost-writes.md)
 - [A daemon's death marked a synced file as lost](bug-restart-marks-synced-file.md)
 - [With a full host disk, one daemon death never ended](bug-full-disk-restart-loop.md)
 - [A daemon's death failed listings and direct reads](bug-restart-fails-listings-and-reads.md)

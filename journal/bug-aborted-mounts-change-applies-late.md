@@ -24,7 +24,13 @@ Partly fixed; the rest is [open](../docs/known-issues.md#lost-data).
 ## What stays open
 
 For up to 13.2 s, the operation can still follow a later call that has committed nothing to that file. So it replaces a file that has been opened and not yet saved
-(`late/aborted_mounts_rename_replaces_open_file`, an expected failure). Third attempts, creates, unbuffered writes of data, extended attributes and the batches of bulk commands have no index.
+(`late/aborted_mounts_rename_replaces_open_file`, an expected failure).
+
+It can also destroy a finished save, even of a file that is not contended. An independent test of quotas found that (`late/aborted_mounts_write_destroys_later_save`, an expected failure):
+
+- Apply ignores the index of every unbuffered change of data. Besides the writes to a contended file, those are `fallocate` and a plain write near a quota (`--quota`).
+- In a transaction, apply compares the index only for a file that loses a link. So `RENAME_EXCHANGE` passes (`--exchange`), and, from the code, a `rename` moves a source that was saved later.
+- Third attempts, creates, extended attributes and the batches of bulk commands have no index. No script shows those.
 
 These designs were rejected by reasoning, and not built:
 

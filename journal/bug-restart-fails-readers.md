@@ -1,11 +1,9 @@
-# A daemon's death failed the readers of a log
+# A daemon's death fails the readers of a log (open)
 
-An independent test of clients found it. A read-only descriptor failed for good, and its mapping got `SIGBUS`, if another descriptor of the file had an unsaved write when the daemon died.
+An independent test of clients found it. A read-only descriptor fails for good, and its mapping gets `SIGBUS`, if another descriptor of the file had an unsaved write when the daemon died.
 
-- **Cause.** The next daemon knew only which files were dirty, and failed all their descriptors.
-- **Invariant.** A restart fails a read-only descriptor only if it depends on what was lost.
-- **Fix.** A slot records, before the reply, that its descriptor has read uncommitted appends. A buffered change of attributes dirties the read-only slots, since any of them may have made it.
-  `markLostSlots` fails those, and the readers of a file that was never saved. The others keep reading, and only their `fsync` fails.
-- **What remains.** Every writable descriptor of the file fails, also for reads. Its mapping may have lost stores.
-- **Tests.** `mount/daemon_restart_fails_readers_of_log`, `data/follower_of_dead_daemons_appends_fails`, `TestRestartFailsOnlyReadersThatDependOnLostChanges`.
-- **Cost.** Three atomic loads per read, and per open file twice a second.
+- **Cause.** The next daemon knows only which files were dirty, and fails all their descriptors.
+- **Failed attempt.** A slot recorded that its descriptor had read uncommitted appends, and the other read-only descriptors kept reading. That gave
+  [wrong answers](bug-restart-spares-reader-of-lost-writes.md), and was undone.
+- **What a fix needs.** Proof that a descriptor has seen no lost write. A flag that each READ sets is none, because a read from the page cache or through a mapping sends no request.
+- **Test.** `mount/daemon_restart_fails_readers_of_log`, an expected failure.

@@ -12,10 +12,10 @@ from devcluster import DevCluster
 
 
 @contextlib.contextmanager
-def abort_mount_during(cluster: DevCluster, change: Callable[[], None]) -> Iterator[None]:
+def abort_mount_during(cluster: DevCluster, change: Callable[[], None], prepare: Callable[[], None] = lambda: None) -> Iterator[None]:
     """Saves the files state and state.tmp, delays the messages of west's mount by 6 s, and kills both its processes during change.
 
-    Yields when change has failed, and ends the delay afterwards.
+    Calls prepare just before the delay. Yields when change has failed, and ends the delay afterwards.
     """
     daemon_pid = cluster.get_daemon_pid("west-0")
     supervisor_pid = int(Path(f"/proc/{daemon_pid}/stat").read_text().rpartition(")")[2].split()[1])
@@ -25,6 +25,7 @@ def abort_mount_during(cluster: DevCluster, change: Callable[[], None]) -> Itera
     time.sleep(3.5)  # The write leases end.
     for name in ("state", "state.tmp"):
         (cluster.west / name).stat()
+    prepare()
     cluster.inject_fault("delay", "west-0>*", "6s")
     result = ThreadPoolExecutor(1).submit(change)
     time.sleep(0.3)

@@ -177,9 +177,6 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 			return client.Attributes{}, err
 		}
 	}
-	if change.IsBufferable {
-		defer handler.recordBufferedAttributes(inode)()
-	}
 	return handler.inodes.SetAttributes(handler.withCaller(&input.InHeader), handler.aliases.GetInode(inode), change)
 }
 

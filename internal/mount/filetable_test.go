@@ -48,36 +48,6 @@ func TestRestartFailsOnlyFilesThatLostState(t *testing.T) {
 	})
 }
 
-func TestRestartFailsOnlyReadersThatDependOnLostChanges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shared := newTestTable(t)
-		table := newFileTable(shared)
-		addFile := func(inode client.Inode, flags int, isDirty bool) *openFile {
-			file, err := table.addFile(inode, flags, nil)
-			require.NoError(t, err)
-			file.slot.IsDirty.Store(isDirty)
-			return file
-		}
-		addFile(2, syscall.O_WRONLY, true)
-		reader, follower, truncater := addFile(2, syscall.O_RDONLY, false), addFile(2, syscall.O_RDONLY, false), addFile(2, syscall.O_TRUNC, true)
-		follower.slot.HasReadUnsavedAppends.Store(true)
-		addFile(3, syscall.O_WRONLY, true).slot.UnsavedSession.Store(1)
-		unsavedReader, cleanFollower := addFile(3, syscall.O_RDONLY, false), addFile(4, syscall.O_RDONLY, false)
-		cleanFollower.slot.HasReadUnsavedAppends.Store(true)
-
-		for range 2 {
-			table = newFileTable(shared)
-			assert.False(t, table.getFile(reader.number).isLost)
-			assert.True(t, reader.slot.IsSyncRefused.Load())
-			assert.False(t, table.getFile(cleanFollower.number).isLost)
-			assert.False(t, cleanFollower.slot.IsSyncRefused.Load())
-			for _, file := range []*openFile{follower, truncater, unsavedReader} {
-				assert.True(t, table.getFile(file.number).isLost, "file %d", file.number)
-			}
-		}
-	})
-}
-
 func TestRestartCompletesReleaseThatWasRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := newTestTable(t)

@@ -147,12 +147,12 @@ func TestAttributesDoNotFollowLostWrites(t *testing.T) {
 		require.ErrorIs(t, os.Chtimes(path, sourceTime, sourceTime), unix.EIO)
 		require.NoError(t, os.Chmod(path, 0o600), "a change by path does not describe the writes")
 
-		content, err := readFromStart(reader)
-		require.NoError(t, err)
-		require.Equal(t, "old", string(content))
+		_, err = readFromStart(reader)
+		require.ErrorIs(t, err, unix.EIO)
 		require.ErrorIs(t, reader.Sync(), unix.EIO)
 		require.ErrorIs(t, reader.Sync(), unix.EIO)
-		require.NoError(t, reader.Close())
+		require.ErrorIs(t, reader.Close(), unix.EIO)
+		requireContent(t, path, []byte("old"))
 
 		repeated := openFile(t, path, os.O_WRONLY|os.O_TRUNC)
 		_, err = repeated.WriteString("new")

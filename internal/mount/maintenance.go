@@ -39,9 +39,6 @@ func (server *server) runMaintenance(ctx context.Context) {
 		oldestStartTime := server.getOldestQueryTime()
 		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime)
 		recordCount += fileSystem.files.settleFiles(fileSystem.isCommittedOrMarkedLost)
-		for _, file := range fileSystem.files.getAll() {
-			file.recordReadAppends()
-		}
 		recordCount += server.retireIdleWorkers(now)
 		hasNameWork := fileSystem.maintainNames(ctx)
 		renewer.renewFiles(ctx)

@@ -49,7 +49,6 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	finishTailRead := handler.cache.pages.beginTailRead(file, handle)
 	size, err := read(file, handle, buffer, input.Offset)
 	finishTailRead(size)
-	file.recordReadAppends()
 	if err == nil && size > 0 && handler.reply.directRead != nil {
 		err = handler.admitDirectRead(buffer[:size])
 	}

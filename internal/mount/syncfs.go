@@ -15,7 +15,7 @@ func (handler *handler) syncFileSystem() fuse.Status {
 	// This commits the files in parallel, so the loop has little to wait for.
 	err := handler.inodes.SyncAll(handler.ctx)
 	for _, file := range handler.files.getAll() {
-		if handle := file.handle.Load(); file.isLost || file.slot.IsSyncRefused.Load() {
+		if handle := file.handle.Load(); file.isLost {
 			err = errors.Join(err, errStateLost)
 		} else if handle != nil && file.isWritable() {
 			err = errors.Join(err, file.saveChanges(func() error { return handle.Sync(handler.ctx) }))

@@ -1,7 +1,7 @@
 """Trigger: europe follows a log that it alone appends to. Its daemon dies after the follower has read an unsaved append.
 Expected: the follower gets EIO, and never continues inside another record. A descriptor that has read only saved records
-keeps working (docs/semantics.md, lost writes).
-The control saves the append first.
+fails or reads the saved log; mount/daemon_restart_fails_readers_of_log requires the latter.
+The control saves the append first, and both must keep working.
 """
 
 import contextlib
@@ -51,7 +51,7 @@ def check(is_control: bool) -> None:
             with contextlib.suppress(OSError):
                 os.close(descriptor)
         for descriptor, remainder in remainders.items():
-            if remainder is None and (is_control or descriptor == earlier_follower):
+            if remainder is None and is_control:
                 raise PromiseBroken("the log through a descriptor that has read only saved records", "an error")
             if remainder is not None and (actual := received[descriptor] + remainder) != content:
                 raise PromiseBroken(f"EIO, or data that ends with {content[-27:]!r}", repr(actual[-27:]))

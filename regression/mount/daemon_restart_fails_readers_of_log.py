@@ -1,7 +1,7 @@
 """After a restart of the daemon, a read-only descriptor fails for good if another descriptor of its file had unsaved writes.
 
 Trigger: a reader opens a saved log with O_RDONLY, and reads nothing yet. A logger on the same mount appends a line. The daemon dies.
-Promise (docs/semantics.md): after a loss, read fails only on descriptors that have already read lost appends.
+The reader depends on nothing that was lost, and would keep working after the end of a session (docs/semantics.md).
 Expected: the reader reads the saved lines. With --mapping it does so through a read-only mapping, and gets no SIGBUS.
 Control: the logger appends to another file.
 """

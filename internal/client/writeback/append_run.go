@@ -72,7 +72,6 @@ func (file *File) recordAppendsLocked(finished *commit, err error) {
 		if err != nil || predicted.offset != placement.appliedOffset {
 			predicted.reader.hasReadMovedAppends.Store(true)
 		}
-		predicted.reader.predictedReadCount.Add(-1)
 	}
 	run, followsFence := &tracker.run, tracker.unfencedCount == 0
 	tracker.unfencedCount = max(0, tracker.unfencedCount-1)
@@ -149,7 +148,6 @@ func (descriptor *Descriptor) PredictAppends(read *writebuffer.Read) (overlay Ov
 		placement, predicted := &unfinished.placement, predictedRead{descriptor, offset}
 		if read.OverlayAppends(&unfinished.batch, offset) && !slices.Contains(placement.reads, predicted) {
 			placement.reads = append(placement.reads, predicted)
-			descriptor.predictedReadCount.Add(1)
 		}
 		offset += unfinished.batch.GetAppendedSize()
 	}
@@ -163,11 +161,6 @@ func (descriptor *Descriptor) CheckRead() error {
 		return errAppendsMoved
 	}
 	return nil
-}
-
-// HasReadUnsavedAppends reports whether the descriptor has read appends that are uncommitted or lost. It takes no lock.
-func (descriptor *Descriptor) HasReadUnsavedAppends() bool {
-	return descriptor.predictedReadCount.Load() > 0 || descriptor.hasReadMovedAppends.Load()
 }
 
 // HasReadLostAppends reports whether CheckRead fails. It includes every loss that Err has returned.
