@@ -36,6 +36,7 @@ The rule: no limit, timing, workload or seed changes to make a test pass, and a 
 - `acceptance.pml` follows the rule of version 5. The simulation's linearizability check and its uploads are stricter. The shard's checker skips only watch requests, which no earlier test there sent.
 - `testMovedDirectoriesBesideRenames` went with the supervisor's rename. `busy_mount_splits_moved_directory` is that of the release again, and is listed as an open bug.
 - `killed_daemon_fails_direct_read` changed its workload because it passed without the fix. Its first form passes too.
+- The fix that kept readers alive after a daemon's death was undone, and its assertions with it. `daemon_restart_fails_readers_of_log` is listed as an open bug.
 - The other reproducers changed only in wording, in shared setup, or to a stricter assertion.
 - No script of `regression/programs` was found to lose its trigger. The uploads of PHP use `O_EXCL`. Of those with a plain create, four were run with a trace of `close`, and each still lost its writes.
   They do not require that, so they would pass if a write were committed before the kill.

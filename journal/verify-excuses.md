@@ -21,7 +21,7 @@ Paths are below `internal/tools/verify`.
 | 5 | `listLivePeriods` | Failures from the start of `stop-mount` | None, but the operator has asked for the unmount | Keep |
 | 6 | `fault`: `Impaired` of `planDelay`, `planSlowHub`, `planFlapping` | 2 for a mount or region that is only delayed, from 100 ms, or cut off for 0.2 s | "While its session lives, a mount waits", so only through 3 | **Narrow** with 3 |
 | 7 | `fault`: `AllMounts` in a total outage, a second failure and `planUnsyncedLeader` | 2 on every mount | Promise 4; "A second loss in another region stops the affected shards". A nested outage lasts at most 3 s and a restart, which is below a session | Keep; 3 bounds it |
-| 8 | `mayFollowExpiredLease` | `EIO` from a read or lock, up to 30 s after a failed write of that file on that impaired mount | "`read` fails on descriptors that have already read lost appends". Otherwise "Other calls work" | **Narrow** to descriptors that were open at the loss |
+| 8 | `mayFollowExpiredLease` | `EIO` from a read or lock, up to 30 s after a failed write of that file on that impaired mount | `read` "fails on descriptors that have already read lost appends", and after a daemon's death "on all that were open". Otherwise "Other calls work" | **Narrow** to descriptors that were open at the loss |
 | 9 | `mayHaveLostName` | `EIO` after a plain create that raced with another mount's | "If a region is cut off for over 3 s just as it creates a file [...] the first one's descriptor fails with `EIO`". It contradicts "Racing creates open one file", and is a known issue | **Narrow**: that sentence excludes `O_RDWR` without `O_TRUNC`, which the workload also uses. Remove with the bug |
 | 10 | `mayReportEarlierLoss` | `EIO` from the first `fsync` of a file after an excused failure of its write, at any later time | "Until one has failed, the first `fsync` of each later descriptor on that mount fails too" | Keep |
 | 11 | `mayRefuseUnsavedFile` | `EIO` from a read-only `open` of a never saved file, for 30 s from the loss or the session's start, also if the writer's `open` failed. Never in the audit | "It does so for 20 s after the loss, a new session, and each failed `close`". None for a failed `open`, except the general "Within 30 s of regaining its session". The brief has no such exception | **Narrow** to 20 s and a margin |
@@ -53,7 +53,7 @@ Paths are below `internal/tools/verify`.
 | 32 | `watchProcess.run`, `writeWatches` | Any exit of `kivo watch`, which is restarted; a volume that "does not support watches" | None. The guide says that a watch continues through failovers | **Remove** both. Every supported version has watches |
 | 33 | `takeSnapshots`, `RecordSnapshots` | Any failure of `snapshot create` and `delete` during the run, also without a fault. If the first `snapshot list` fails for any reason, the check is not applicable and the run passes | "An administrative command that fails may still take effect" allows no failure by itself | **Remove** the second. **Narrow** the first to faults |
 | 34 | `getAuditDelay`, `client.call` | Anything that a mount would answer in the 30 s before the audit. The audit repeats a failed call, which `availability` reports | "Within 30 s of regaining its session, a mount gives the same answer as all others". That covers errors. Promise 2 and the brief allow no stale answer in that time | **Narrow**: audit at once as well, and excuse only 11 there |
-| 35 | `agreement` | Differences in ctime, extended attributes and inode numbers, and past the start of a size register. `EACCES` for a file that its unprivileged owner may not read | None for the first three. POSIX for the last | **Narrow**: compare them |
+| 35 | `agreement` | Differences in ctime, extended attributes and inode numbers, and in what a file of over 1 GiB reports as holes. `EACCES` for a file that its unprivileged owner may not read | None for the attributes. POSIX for the last | **Narrow**: compare them |
 | 36 | `History.Widen`, `minEvidenceCount`, `minCompletedShare` | Any order within the clocks' uncertainty; a pass with 5 results per check and just over half of the operations completed | Limits of the measurement | Keep |
 | 37 | `compare` | Any successful result of a read or `stat` beside another mount's unsaved change, which then uses `read` in place of `mmap`. It first calls `fsync` where an unsaved change or create decides the result, and `fstat` before a new owner's `fchmod`. An implicit mtime need only be recent | "May or may not be visible on others". For `fchown` and an `fchmod` that removes access, none: "a `chmod` or `chown` governs the next access on every mount". The `fstat` is in [Limits of FUSE](../docs/reference/kernel-limits.md) | **Narrow**: only an `fchmod` that adds permissions may stay unsaved |
 
