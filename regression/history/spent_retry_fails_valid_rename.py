@@ -2,7 +2,7 @@
 
 Trigger: no fault. Europe has O_PATH descriptors of `outer-0/inner` and `outer-1/inner`. East moves the first to `outer-0/middle/inner`, and the
 second out of `outer-1`. Europe moves `outer-0` into its `inner`, which rightly fails with EINVAL, and 3 s later `outer-1` into its former `inner`.
-Promises V11 and POSIX rename. docs/reference/kernel-limits.md allows EINVAL only for an existing target, a hidden caller or a mount without CAP_SYS_ADMIN.
+Promise: POSIX rename. docs/reference/kernel-limits.md allows EINVAL only for an existing target, a hidden caller or a mount without CAP_SYS_ADMIN.
 Expected: the second rename succeeds.
 Control: another thread makes the first rename.
 """

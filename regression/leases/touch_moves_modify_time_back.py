@@ -1,7 +1,7 @@
 """A `touch` lowers the mtime that another mount's later save has set.
 
 Trigger: europe touches a shared log (utimensat with UTIME_NOW) while its links are down for 2 s. East appends one second later and closes.
-Promise V9: stat never returns older attributes than an earlier call. The touch names no time, and takes effect after the append.
+Promise: stat never returns older attributes than an earlier call. The touch names no time, and takes effect after the append.
 Expected: after both calls, the mtime is not earlier than the one that stat has shown between them.
 With --no-fault there is no partition: europe touches the file 60 times while east appends, and west compares successive results of stat.
 Control: no partition. With --no-fault, europe appends instead.

@@ -3,7 +3,7 @@
 Trigger: no fault. East has `live/site` open, with a tmpfs on its subdirectory `cache`, and four threads rename other files between
 directories. West moves `site` to `maintenance`, and back at once. No program in east looks up either path meanwhile.
 With --exchange east is idle, and west exchanges `live/site` with `maintenance/site`, which has a tmpfs too (RENAME_EXCHANGE).
-Promise N5: mounts move with a directory that is open. No race of docs/reference/kernel-limits.md applies.
+Promise: mounts move with a directory that is open. No race of docs/reference/kernel-limits.md applies.
 Expected: each tmpfs is still mounted in its directory, so that files written below it do not go to the volume.
 Control: west makes only the first move.
 """

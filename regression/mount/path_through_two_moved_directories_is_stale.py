@@ -3,7 +3,7 @@
 Trigger: no fault. East reads `drafts/book/title` and `uploads/chapter/text`. West moves `book` to `published`, and `chapter` into it.
 After both renames have returned, east opens `published/book/chapter/text`. Meanwhile east has two spool workers: one claims
 a job by a rename every 0.5 s, and the other tries to claim jobs that are gone.
-Promise V1, and docs/reference/kernel-limits.md: only a call that loses two races with other mounts' changes gets ESTALE. No change overlaps this call.
+Promise (docs/reference/kernel-limits.md): only a call that loses two races with other mounts' changes gets ESTALE. No change overlaps this call.
 Expected: every open succeeds.
 Control: `chapter` is in `book` from the start, so west moves one directory.
 """

@@ -1,7 +1,7 @@
 """`close` raises the ctime that `fstat` has shown for a new file, if the create was delayed.
 
 Trigger: europe's links are down for 1.5 s. Europe creates a file in its own directory, calls fstat and closes it.
-Promise V9: `close` does not change a ctime that `stat` has shown. docs/known-issues.md excepts only the truncation by an open.
+Promise: `close` does not change a ctime that `stat` has shown. docs/known-issues.md excepts only the truncation by an open.
 Expected: stat after the close shows the ctime of the fstat.
 Control: no partition.
 """
