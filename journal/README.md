@@ -369,6 +369,7 @@ Bugs:
 
 ## Snapshots, backups and tenants
 
+- [An emptied file reserves only its committed size](bug-emptied-file-reserves-committed-size.md)
 - [A backup misjudged its repository](bug-backup-misjudges-repository.md)
 - [A snapshot, or a file in one, was found by too little](bug-snapshot-found-by-too-little.md)
 - [A revocation missed certificates, sessions and nodes](bug-revocation-misses.md)
