@@ -490,6 +490,7 @@ Bugs:
 
 ## Testing and the code
 
+- [The simulation hung in a loop that never blocked](bug-simulation-never-preempts.md)
 - [The audit read half a terabyte of holes](bug-audit-reads-sparse-file.md)
 - [Verification](verification.md)
 - [A simulation that replays from a seed](simulation.md)

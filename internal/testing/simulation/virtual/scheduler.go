@@ -19,6 +19,10 @@ import (
 // stepDuration is the cost of running a task until it blocks. It lets a polling loop reach its deadline.
 const stepDuration = time.Microsecond
 
+// maxStepLockCount is the number of locks after which a task that has not blocked is preempted. A loop that waits for
+// another task without blocking, as gRPC's retry on a closing transport does, would otherwise never end.
+const maxStepLockCount = 1 << 18
+
 // ErrDeadlock is returned by Run if the main task waits while no task is runnable and no timer is pending.
 var ErrDeadlock = errors.New("all tasks are blocked")
 
@@ -54,8 +58,10 @@ type schedulerState struct {
 	waiters    map[unsafe.Pointer][]waiter
 	idle       []*coroutine
 	traceHash  uint64
-	isFinished bool
-	failure    error
+	// stepLockCount counts the calls of Mutex.Lock in the current step.
+	stepLockCount int
+	isFinished    bool
+	failure       error
 }
 
 var (
@@ -106,7 +112,7 @@ func runRandomTask() {
 	}
 	scheduler.elapsed += stepDuration
 	AddToTraceHash(next.id)
-	scheduler.current = next
+	scheduler.current, scheduler.stepLockCount = next, 0
 	next.coroutine.resume()
 	scheduler.current = rootTask
 }
@@ -142,6 +148,12 @@ func Go(run func()) { scheduler.current.process.Go(run) }
 func Gosched() {
 	scheduler.runnable = append(scheduler.runnable, scheduler.current)
 	scheduler.current.coroutine.yield(struct{}{})
+}
+
+func preemptIfDue() {
+	if scheduler.stepLockCount++; scheduler.stepLockCount > maxStepLockCount && scheduler.current != rootTask {
+		Gosched()
+	}
 }
 
 // block suspends the current task until its wake method is called.

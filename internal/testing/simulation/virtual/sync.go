@@ -14,6 +14,7 @@ type Mutex struct {
 }
 
 func (mutex *Mutex) Lock() {
+	preemptIfDue()
 	for !mutex.TryLock() {
 		mutex.waiterCount++
 		waitOn(unsafe.Pointer(mutex))
