@@ -322,6 +322,7 @@ Bugs:
 
 Bugs:
 
+- [A new volume refused its first mounts after an election](bug-session-before-first-activation.md)
 - [Added nodes destroyed a restored cluster that was running](bug-added-nodes-outvote-restored.md)
 - [A changed address was reverted, and stopped a rolling restart](bug-changed-address.md)
 - [The successor of a client that had detected a rollback could connect](bug-close-keeps-discarded-position.md)

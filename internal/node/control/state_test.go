@@ -174,3 +174,19 @@ func TestOpeningThatSkipsTheFenceListsEveryRemainingPredecessor(t *testing.T) {
 	f.remove(1)
 	require.Equal(t, []uint64{3, 2}, skipFence(3).GetUnfencedPredecessors())
 }
+
+func TestElectionDoesNotAdmitASessionBeforeTheFirstActivation(t *testing.T) {
+	f := newStateFixture(t)
+	activate := func(version volume.ClusterVersion) {
+		f.apply(&controlpb.Command{Kind: &controlpb.Command_ActivateVersion{ActivateVersion: uint32(version)}})
+	}
+	require.False(t, f.state.canOpenSession())
+	f.state.recordPosition(f.store, 1, 1, 7)
+	f.apply(&controlpb.Command{ClusterVersion: uint32(volume.PreviousClusterVersion)})
+	f.state.recordPosition(f.store, 2, 2, 9)
+	require.False(t, f.state.canOpenSession())
+	activate(volume.PreviousClusterVersion)
+	require.True(t, f.state.canOpenSession())
+	f.apply(&controlpb.Command{ClusterVersion: uint32(volume.LatestClusterVersion)})
+	require.True(t, f.state.canOpenSession(), "a finalization in progress must not delay sessions")
+}

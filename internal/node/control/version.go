@@ -44,9 +44,9 @@ func (state *state) isEmpty() bool {
 	return state.shared.ClusterVersion == 0 && len(state.shared.TokenKey) == 0 && state.shared.LastSession == 0
 }
 
-// canOpenSession keeps the first client of a new volume from writing by the rules of an older version.
+// canOpenSession delays sessions while an activation is in progress that clients need, such as the first one of a new volume.
 func (state *state) canOpenSession() bool {
-	return state.shared.LastSession > 0 || !state.isEmpty() && state.getActiveVersion() >= state.getVersion()
+	return !state.isEmpty() && state.getActiveVersion() >= min(state.getVersion(), volume.PreviousClusterVersion)
 }
 
 func (replica *replica) isEmpty() bool {
