@@ -180,13 +180,13 @@ func TestElectionDoesNotAdmitASessionBeforeTheFirstActivation(t *testing.T) {
 	activate := func(version volume.ClusterVersion) {
 		f.apply(&controlpb.Command{Kind: &controlpb.Command_ActivateVersion{ActivateVersion: uint32(version)}})
 	}
-	require.False(t, f.state.canOpenSession())
-	f.state.recordPosition(f.store, 1, 1, 7)
+	require.False(t, f.canOpenSession())
+	f.recordPosition(f.store, 1, 1, 7)
 	f.apply(&controlpb.Command{ClusterVersion: uint32(volume.PreviousClusterVersion)})
-	f.state.recordPosition(f.store, 2, 2, 9)
-	require.False(t, f.state.canOpenSession())
+	f.recordPosition(f.store, 2, 2, 9)
+	require.False(t, f.canOpenSession())
 	activate(volume.PreviousClusterVersion)
-	require.True(t, f.state.canOpenSession())
+	require.True(t, f.canOpenSession())
 	f.apply(&controlpb.Command{ClusterVersion: uint32(volume.LatestClusterVersion)})
-	require.True(t, f.state.canOpenSession(), "a finalization in progress must not delay sessions")
+	require.True(t, f.canOpenSession(), "a finalization in progress must not delay sessions")
 }
