@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 )
 
 func renameNoReplace(source, target string) error {
@@ -122,6 +124,9 @@ func TestSmallNameLimitsDropNoGuarantee(t *testing.T) {
 		t.Skip("nested mounts need root")
 	}
 	runOnCluster(t, func(cluster *testCluster) {
+		if devtest.IsGuest() {
+			t.Skip("the test compiles kivo, which exceeds its timeout under emulation")
+		}
 		executable := buildWithSmallNameLimits(t)
 		cluster.west = cluster.addForegroundMount(t, "west", func(command *exec.Cmd) error {
 			command.Path, command.Args = executable, append(command.Args, "--allow-hidden-callers=false")
