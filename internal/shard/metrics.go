@@ -1,15 +1,20 @@
 package shard
 
 import (
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // Metrics are shared by the replicas of one node.
 type Metrics struct {
 	requestDurations  map[string]prometheus.Observer
+	mutexBusyTimes    *prometheus.CounterVec
+	inboxDelays       *prometheus.HistogramVec
 	shedRequests      prometheus.Counter
 	delayedRequests   prometheus.Counter
 	orderedReads      prometheus.Counter
@@ -39,7 +44,16 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		Buckets: []float64{.0005, .002, .01, .025, .035, .04, .05, .075, .08, .1, .15, .25, .5, 1, 2.5, 5},
 	}, []string{"kind"})
 	metrics := &Metrics{
-		requestDurations:  map[string]prometheus.Observer{},
+		requestDurations: map[string]prometheus.Observer{},
+		mutexBusyTimes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "kivo_shard_mutex_busy_seconds_total",
+			Help: "Time for which the replica's mutex was held, to apply entries or for other work.",
+		}, []string{"shard", "work"}),
+		inboxDelays: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "kivo_shard_inbox_delay_seconds",
+			Help:    "Time from the arrival of a client request until the replica starts it.",
+			Buckets: []float64{.0005, .002, .01, .05, .25, 1, 5},
+		}, []string{"shard"}),
 		shedRequests:      newCounter("kivo_shard_shed_requests_total", "Client requests refused because the replica was overloaded or not serving."),
 		delayedRequests:   newCounter("kivo_shard_delayed_requests_total", "Client requests that waited for admission to the log."),
 		orderedReads:      newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
@@ -63,6 +77,16 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		metrics.requestDurations[kind] = durations.WithLabelValues(kind)
 	}
 	return metrics
+}
+
+// GetMutexBusyTimes returns the counters of the seconds for which the mutex of shard id is held.
+func (metrics *Metrics) GetMutexBusyTimes(id volume.ShardID) (applyTime, otherTime prometheus.Counter) {
+	label := strconv.Itoa(int(id))
+	return metrics.mutexBusyTimes.WithLabelValues(label, "apply"), metrics.mutexBusyTimes.WithLabelValues(label, "other")
+}
+
+func (metrics *Metrics) getInboxDelay(id volume.ShardID) prometheus.Observer {
+	return metrics.inboxDelays.WithLabelValues(strconv.Itoa(int(id)))
 }
 
 // CountShedRequest counts a request that was refused before it reached a replica.

@@ -59,6 +59,7 @@ func (driver *Driver) applyTimeSliceLocked(remaining shard.Committed) shard.Comm
 		first, remaining = remaining.SplitFirst()
 		driver.replica.Apply(first, now)
 	}
+	driver.mu.countApplyLocked(now.Sub(start))
 	driver.advanceLocked(now)
 	return remaining
 }

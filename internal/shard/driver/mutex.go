@@ -2,6 +2,9 @@ package driver
 
 import (
 	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
@@ -25,10 +28,36 @@ type replicaMutex struct {
 	mu sync.Mutex
 	// held lists the connections with a message since the mutex was locked.
 	held []*heldConnection
+	// busyStartTime begins the part of the current hold that is in neither duration.
+	busyStartTime time.Time
+	// applyDuration and otherDuration are the busy times that publishBusyTimeLocked has not added to the counters.
+	applyDuration, otherDuration time.Duration
+	applyCounter, otherCounter   prometheus.Counter
 }
 
-func (mutex *replicaMutex) Lock()         { mutex.mu.Lock() }
-func (mutex *replicaMutex) TryLock() bool { return mutex.mu.TryLock() }
+func (mutex *replicaMutex) Lock() {
+	mutex.mu.Lock()
+	mutex.busyStartTime = time.Now()
+}
+
+func (mutex *replicaMutex) TryLock() bool {
+	if !mutex.mu.TryLock() {
+		return false
+	}
+	mutex.busyStartTime = time.Now()
+	return true
+}
+
+// countApplyLocked attributes duration, which is part of the current hold, to apply.
+func (mutex *replicaMutex) countApplyLocked(duration time.Duration) {
+	mutex.applyDuration, mutex.busyStartTime = mutex.applyDuration+duration, mutex.busyStartTime.Add(duration)
+}
+
+func (mutex *replicaMutex) publishBusyTimeLocked() {
+	mutex.applyCounter.Add(mutex.applyDuration.Seconds())
+	mutex.otherCounter.Add(mutex.otherDuration.Seconds())
+	mutex.applyDuration, mutex.otherDuration = 0, 0
+}
 
 func (mutex *replicaMutex) Unlock() {
 	written := make([]*heldConnection, 0, maxInlineWriteCount)
@@ -41,6 +70,7 @@ func (mutex *replicaMutex) Unlock() {
 	}
 	clear(mutex.held)
 	mutex.held = mutex.held[:0]
+	mutex.otherDuration += time.Since(mutex.busyStartTime)
 	mutex.mu.Unlock()
 	for _, connection := range written {
 		connection.Release(true)

@@ -2,7 +2,10 @@ package driver
 
 import (
 	"testing"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -56,4 +59,23 @@ func TestUnlockWritesEachStreamOnce(t *testing.T) {
 			recorder.calls = nil
 		}
 	}
+}
+
+func TestBusyTimeIsCountedOnce(t *testing.T) {
+	mutex := &replicaMutex{}
+	mutex.applyCounter, mutex.otherCounter = shard.NewMetrics(prometheus.NewRegistry()).GetMutexBusyTimes(0)
+	start := time.Now()
+	mutex.Lock()
+	time.Sleep(3 * time.Millisecond)
+	mutex.countApplyLocked(time.Millisecond)
+	mutex.Unlock()
+	holdDuration := time.Since(start)
+
+	mutex.Lock()
+	defer mutex.Unlock()
+	mutex.publishBusyTimeLocked()
+	mutex.publishBusyTimeLocked()
+	require.InDelta(t, 0.001, testutil.ToFloat64(mutex.applyCounter), 1e-9)
+	require.GreaterOrEqual(t, testutil.ToFloat64(mutex.otherCounter), 0.002)
+	require.LessOrEqual(t, testutil.ToFloat64(mutex.otherCounter), (holdDuration - time.Millisecond).Seconds())
 }
