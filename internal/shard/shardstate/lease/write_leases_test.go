@@ -208,3 +208,23 @@ func TestRightIsIdleOnlyByTheClockThatStoredIt(t *testing.T) {
 	require.False(t, isEvicted(time.Minute, east))
 	require.True(t, isEvicted(time.Hour, east))
 }
+
+func TestEndSessionIfVisitsOnlyTheLeasesOfItsSession(t *testing.T) {
+	f := newWriteFixture()
+	other := f.connect(2)
+	for inode := range volume.InodeID(1000) {
+		f.add(other, lease.WriteRequest{Key: volume.InodeKey(100 + inode)})
+	}
+	// The session has two connections.
+	f.add(f.connect(1), lease.WriteRequest{})
+	f.add(f.connect(1), lease.WriteRequest{Key: volume.InodeKey(leasedFile + 1)})
+	waiting, visitCount := f.add(other, lease.WriteRequest{}), 0
+	f.table.EndSessionIf(1, func(*lease.WriteLease) bool {
+		visitCount++
+		return true
+	}, startTime)
+	require.Equal(t, 2, visitCount)
+	require.NotNil(t, waiting.granted)
+	require.Empty(t, f.table.Find(leasedFile+1))
+	require.Len(t, f.table.Find(100), 1)
+}
