@@ -108,3 +108,25 @@ func TestAcknowledgementReachesABusyReplica(t *testing.T) {
 		require.Less(t, write.duration, maxUndelayedDuration)
 	})
 }
+
+func TestQueuedLookupsYieldToOtherCallsWithoutStarving(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		const callCount, callsPerLookup = 80, 8
+		client := sim.connectClient(east)
+		file := client.createFile(root, "a")
+		var answered []*call
+		startCalls := func(newRequest func() *metapb.Request) {
+			for range callCount {
+				started := client.startRequest(newRequest())
+				started.onResponse = func() { answered = append(answered, started) }
+			}
+		}
+		require.NoError(t, sim.nodes[east].replica.View(func(kv.Reader) {
+			startCalls(func() *metapb.Request { return newLookup(root, "a") })
+			startCalls(func() *metapb.Request { return newGetInode(file) })
+		}))
+		sim.waitUntil("all calls are answered", func() bool { return len(answered) == 2*callCount })
+		earlyLookups := slices.DeleteFunc(answered[:callCount], func(current *call) bool { return current.request.GetLookup() == nil })
+		require.InDelta(t, callCount/(callsPerLookup+1), len(earlyLookups), 1)
+	})
+}

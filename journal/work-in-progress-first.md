@@ -1,0 +1,17 @@
+# Work in progress goes first
+
+**Problem.** When one shard is offered more than it can serve, the backlog is in the driver's inbox, 1,000 to 11,000 calls deep, while the window is mostly open.
+That queue served a client's calls in order. A locked update needs three calls, so it waited three times, twice while it held its lock and lease. Their timers then
+added log entries: 1.87 per request in a surge, against 1.38 before it.
+
+**Decision.** Lookups have their own queue, which gets one turn after 8 other calls. A lookup begins most requests and holds nothing, so the backlog waits where no timer
+runs. No order is lost: a lookup is concurrent with every other unanswered call of its client.
+
+| 1,008 clients on one shard, twice the peak for 10 s, 12 cores, one run each, on version 4 | Entries per request | Recovery, s |
+|---|---|---|
+| One queue | 1.87 | 10 |
+| Lookups last | 1.40 | 7 |
+
+**Not chosen.** A limit on the age of a queued call would only shed it, and its client would send it again. Strict priority would starve lookups behind clients whose names are cached.
+
+**Test.** `TestQueuedLookupsYieldToOtherCallsWithoutStarving`.
