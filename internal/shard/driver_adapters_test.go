@@ -6,5 +6,5 @@ import "github.com/kivane/kivo/internal/process/workpool"
 func (*node) NewTask(run func()) *workpool.Task { return new(workpool.Pool).NewTask(run) }
 
 // A clientStream delivers each message by itself, so it has nothing to hold.
-func (*clientStream) Hold()        {}
-func (*clientStream) Release(bool) {}
+func (*clientStream) Hold()    {}
+func (*clientStream) Release() {}

@@ -102,15 +102,6 @@ func (sender *Sender[T]) Release() { sender.release(false) }
 // calls are frequent it leaves the items to Run, so that they do not cost a flush each.
 func (sender *Sender[T]) ReleaseSingle() { sender.release(true) }
 
-// ReleaseLater is Release for a caller that leaves the items to Run.
-func (sender *Sender[T]) ReleaseLater() {
-	sender.mu.Lock()
-	defer sender.mu.Unlock()
-	if sender.holdCount--; len(sender.queue.items) > 0 {
-		sender.wakeFlusher()
-	}
-}
-
 func (sender *Sender[T]) release(isSingle bool) {
 	sender.mu.Lock()
 	sender.holdCount--

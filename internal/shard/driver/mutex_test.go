@@ -1,7 +1,9 @@
 package driver
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,58 +14,88 @@ import (
 	"github.com/kivane/kivo/internal/shard"
 )
 
-// recordingConnection lists the calls that it gets.
+// recordingConnection counts the calls that it gets. Its Release waits until the test receives from released.
 type recordingConnection struct {
 	shard.Connection
-	mutex *replicaMutex
-	calls []string
+	holdCount, sendCount int
+	released             chan *recordingConnection
 }
 
-func (connection *recordingConnection) Hold() { connection.calls = append(connection.calls, "hold") }
+func (connection *recordingConnection) Hold()                      { connection.holdCount++ }
+func (connection *recordingConnection) Send(*metapb.ServerMessage) { connection.sendCount++ }
+func (connection *recordingConnection) Release()                   { connection.released <- connection }
 
-func (connection *recordingConnection) Send(*metapb.ServerMessage) {
-	connection.calls = append(connection.calls, "send")
-}
-
-func (connection *recordingConnection) Release(mayWrite bool) {
-	switch {
-	case !mayWrite:
-		connection.calls = append(connection.calls, "wake")
-	case connection.mutex.TryLock():
-		connection.calls = append(connection.calls, "write")
-		connection.mutex.Unlock()
-	default:
-		connection.calls = append(connection.calls, "write under the mutex")
-	}
+func newTestMutex() *replicaMutex {
+	mutex := &replicaMutex{}
+	mutex.applyCounter, mutex.otherCounter = shard.NewMetrics(prometheus.NewRegistry()).GetMutexBusyTimes(0)
+	return mutex
 }
 
 func TestUnlockWritesEachStreamOnce(t *testing.T) {
-	mutex := &replicaMutex{}
-	var connections []*heldConnection
-	for range maxInlineWriteCount + 2 {
-		connections = append(connections, &heldConnection{Connection: &recordingConnection{mutex: mutex}, mutex: mutex})
-	}
-	for range 2 {
-		mutex.Lock()
-		for _, connection := range connections {
-			connection.Send(nil)
-			connection.Send(nil)
-		}
-		mutex.Unlock()
-		for index, connection := range connections {
-			recorder, expected := connection.Connection.(*recordingConnection), []string{"hold", "send", "send", "write"}
-			if index >= maxInlineWriteCount {
-				expected[3] = "wake"
-			}
-			require.Equal(t, expected, recorder.calls)
-			recorder.calls = nil
-		}
+	const connectionCount = maxInlineWriteCount + 2*writeBatchCount + 1
+	for name, isBusy := range map[string]bool{"idle": false, "busy": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				mutex, released := newTestMutex(), make(chan *recordingConnection)
+				mutex.isBusy.Store(isBusy)
+				var connections []*heldConnection
+				for range connectionCount {
+					connections = append(connections, &heldConnection{Connection: &recordingConnection{released: released}, mutex: mutex})
+				}
+				for round := 1; round <= 2; round++ {
+					var hasReturned atomic.Bool
+					go func() {
+						mutex.Lock()
+						for _, connection := range connections {
+							connection.Send(nil)
+							connection.Send(nil)
+						}
+						mutex.Unlock()
+						hasReturned.Store(true)
+					}()
+					synctest.Wait()
+					require.Equal(t, isBusy, hasReturned.Load(), "only an idle replica waits for writes")
+					require.True(t, mutex.mu.TryLock(), "no write holds the mutex")
+					mutex.mu.Unlock()
+
+					written := map[*recordingConnection]bool{}
+					for range connectionCount {
+						connection := <-released
+						written[connection] = true
+						require.Equal(t, [2]int{round, 2 * round}, [2]int{connection.holdCount, connection.sendCount})
+					}
+					require.Len(t, written, connectionCount)
+				}
+			})
+		})
 	}
 }
 
+func TestOnlyIdleReplicaRunsEventsOnOtherGoroutines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mutex := newTestMutex()
+		mutex.publishTime = time.Now()
+		for _, test := range []struct {
+			holdDuration time.Duration
+			isIdle       bool
+		}{{shard.TickInterval / 4, true}, {shard.TickInterval * 3 / 4, false}, {0, true}} {
+			mutex.Lock()
+			time.Sleep(test.holdDuration)
+			mutex.Unlock()
+			time.Sleep(shard.TickInterval - test.holdDuration)
+			mutex.Lock()
+			mutex.publishBusyTimeLocked(time.Now())
+			mutex.Unlock()
+			require.Equal(t, test.isIdle, mutex.TryLockIfIdle(), "after a hold of %v", test.holdDuration)
+			if test.isIdle {
+				mutex.Unlock()
+			}
+		}
+	})
+}
+
 func TestBusyTimeIsCountedOnce(t *testing.T) {
-	mutex := &replicaMutex{}
-	mutex.applyCounter, mutex.otherCounter = shard.NewMetrics(prometheus.NewRegistry()).GetMutexBusyTimes(0)
+	mutex := newTestMutex()
 	start := time.Now()
 	mutex.Lock()
 	time.Sleep(3 * time.Millisecond)
@@ -73,8 +105,8 @@ func TestBusyTimeIsCountedOnce(t *testing.T) {
 
 	mutex.Lock()
 	defer mutex.Unlock()
-	mutex.publishBusyTimeLocked()
-	mutex.publishBusyTimeLocked()
+	mutex.publishBusyTimeLocked(time.Now())
+	mutex.publishBusyTimeLocked(time.Now())
 	require.InDelta(t, 0.001, testutil.ToFloat64(mutex.applyCounter), 1e-9)
 	require.GreaterOrEqual(t, testutil.ToFloat64(mutex.otherCounter), 0.002)
 	require.LessOrEqual(t, testutil.ToFloat64(mutex.otherCounter), (holdDuration - time.Millisecond).Seconds())
