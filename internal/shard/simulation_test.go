@@ -129,7 +129,7 @@ func (member *node) startReplica() {
 		Region: member.region, Logger: slog.New(slog.DiscardHandler), Metrics: shard.NewMetrics(prometheus.NewRegistry()),
 		GetNearestRegion: func(volume.Region) volume.Region { return east }, EntryVersion: volume.LatestClusterVersion,
 		SendProgress: member.sendProgress, GetRoundTrips: getRoundTrips, RetentionMode: sim.retentionMode,
-	}, 0, func(err error) { sim.t.Error(err) })
+	}, driver.NewCacheBudget(0), func(err error) { sim.t.Error(err) })
 	member.replica.Restore(member.store, member.appliedIndex)
 	member.replica.OnRoleChange(member.GetRole())
 }

@@ -7,16 +7,13 @@ import (
 )
 
 const (
-	// A replica keeps between minCacheSize and maxCacheSize bytes of recently used records above the node's block cache.
-	// Each miss reads Pebble under the mutex, and the collector scans each record. journal/node-cost.md has the measurements.
-	minCacheSize, maxCacheSize = 2 << 20, 16 << 20
-	// Writes are flushed after flushInterval or at flushSize bytes. The log holds them until then.
-	flushInterval = time.Second
-	flushSize     = 2 << 20
+	// Writes are flushed after flushInterval or at the size of cacheShare.getFlushSize. The log holds them until then.
+	flushInterval              = time.Second
+	minFlushSize, maxFlushSize = 2 << 20, 8 << 20
 	// finishStepCount is the number of flushed records that one batch or tick releases. All at once would stop a busy shard for milliseconds.
 	finishStepCount = 256
 	// maxDirtySize is the bytes at which apply waits for the flush in progress.
-	maxDirtySize = 8 * flushSize
+	maxDirtySize = 2 * maxFlushSize
 )
 
 // flushState moves applied writes from the replica's cache to the store, without holding the mutex.
@@ -62,7 +59,7 @@ func (driver *Driver) flushIfDueLocked(now time.Time) {
 	select {
 	case <-driver.flush.done:
 		driver.store.FinishFlushStep(finishStepCount)
-		if driver.store.GetDirtySize() >= flushSize || now.Sub(driver.flush.startTime) >= flushInterval {
+		if driver.store.GetDirtySize() >= driver.cacheShare.getFlushSize() || now.Sub(driver.flush.startTime) >= flushInterval {
 			driver.startFlushLocked(now)
 		}
 	default:

@@ -32,7 +32,7 @@ func TestBusyReplicaReturnsItsLastReport(t *testing.T) {
 		Logger: slog.New(slog.DiscardHandler), Metrics: shard.NewMetrics(prometheus.NewRegistry()),
 		SendProgress: func(*metapb.Progress) {}, GetRoundTrips: func() volume.RoundTrips { return volume.RoundTrips{} },
 	}
-	replica := driver.New(leaderlessGroup{}, environment, 0, func(err error) { t.Error(err) })
+	replica := driver.New(leaderlessGroup{}, environment, driver.NewCacheBudget(0), func(err error) { t.Error(err) })
 	defer replica.Close()
 	_, err := replica.GetReport()
 	require.ErrorIs(t, err, shard.ErrUnavailable)

@@ -8,8 +8,12 @@ import (
 	"github.com/kivane/kivo/internal/storage/hashtable"
 )
 
-// maxDecodedCount bounds the records that reads keep decoded until the next flush.
-const maxDecodedCount = 2048
+const (
+	// maxDecodedCount bounds the records that reads keep decoded until the next flush.
+	maxDecodedCount = 2048
+	// maxRequeuedCount bounds the time of one eviction if most records are in use. The next one continues.
+	maxRequeuedCount = 1024
+)
 
 // Cache is a Writer that keeps writes in memory until they are flushed, and
 // remembers recent reads. A key that is rewritten between two flushes is stored
@@ -47,10 +51,27 @@ type Cache struct {
 	// evictionQueue is a second-chance queue. It may hold records that have been pinned since.
 	evictionQueue             []*record
 	evictableSize, sizeTarget int
+	// addedSize is the bytes that have entered evictionQueue since TakeAddedSize.
+	addedSize int
 }
 
 // NewCache returns an empty cache of base that keeps about sizeTarget bytes of evictable records.
 func NewCache(base Reader, sizeTarget int) *Cache { return &Cache{base: base, sizeTarget: sizeTarget} }
+
+// SetSizeTarget replaces the sizeTarget of NewCache, and evicts the records above it.
+func (cache *Cache) SetSizeTarget(sizeTarget int) {
+	cache.sizeTarget = sizeTarget
+	cache.evictRecords()
+}
+
+// GetEvictableSize estimates the bytes of the records that sizeTarget bounds.
+func (cache *Cache) GetEvictableSize() int { return cache.evictableSize }
+
+// TakeAddedSize returns the bytes of the records that have become evictable since its last call.
+func (cache *Cache) TakeAddedSize() (addedSize int) {
+	addedSize, cache.addedSize = cache.addedSize, 0
+	return addedSize
+}
 
 // Get implements Reader.
 func (cache *Cache) Get(key []byte) ([]byte, bool) {
@@ -172,6 +193,9 @@ func (cache *Cache) updateResidence(current *record) {
 		// The range itself says that the key is absent.
 		cache.dropRecord(current)
 	default:
+		if current.queuedSize == 0 {
+			cache.addedSize += int(current.size)
+		}
 		cache.queueForEviction(current)
 		cache.evictRecords()
 	}
@@ -196,7 +220,7 @@ func (cache *Cache) dropRecord(current *record) {
 }
 
 func (cache *Cache) evictRecords() {
-	for cache.evictableSize > cache.sizeTarget {
+	for requeuedCount := 0; cache.evictableSize > cache.sizeTarget && requeuedCount < maxRequeuedCount; {
 		oldest := cache.evictionQueue[0]
 		cache.evictionQueue[0], cache.evictionQueue = nil, cache.evictionQueue[1:]
 		cache.evictableSize -= int(oldest.queuedSize)
@@ -205,6 +229,7 @@ func (cache *Cache) evictRecords() {
 		case oldest.isPinned:
 		case oldest.isUsed:
 			oldest.isUsed = false
+			requeuedCount++
 			cache.queueForEviction(oldest)
 		default:
 			cache.dropRecord(oldest)
