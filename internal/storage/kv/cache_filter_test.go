@@ -68,8 +68,8 @@ func TestFilteredCacheAgreesWithMemory(t *testing.T) {
 			// Prefix 255 ends in 0xff, so its end is shorter than it.
 			key := makeFilteredKey([]int{0, 255, 256}[random.IntN(3)], random.IntN([]int{20, 2000}[random.IntN(2)]))
 			switch choice := random.IntN(1000); {
-			case choice < 1:
-				cache.filter.keyCount = filterCapacity
+			case choice < 5:
+				cache.filter.maxSize = random.IntN(8 << 10)
 			case choice < 150:
 				steps[stepCount%len(steps)]()
 				stepCount++
@@ -107,7 +107,7 @@ func TestFilterScansInProportionToTheMisses(t *testing.T) {
 	cache, base := newFilteredCache(1000)
 	countBaseReads(t, cache, base, 0, minScanMissCount-1)
 	flushCache(cache, base)
-	require.Nil(t, cache.filter.words)
+	require.Zero(t, cache.filter.size)
 	countBaseReads(t, cache, base, 0, 1)
 	flushCache(cache, base)
 	// The last number of the range lies between the last scanned key and the cursor.
@@ -124,4 +124,77 @@ func TestRarelyMissedPrefixesDisplaceNoScannedOne(t *testing.T) {
 	flushCache(cache, base)
 	require.Len(t, cache.filter.prefixes, 1)
 	require.Zero(t, countBaseReads(t, cache, base, 0, 100))
+}
+
+// createKeys looks up and sets count keys from number first on, in a scattered order, and returns the reads of the base per key.
+func createKeys(t *testing.T, cache *Cache, base *countingStore, first, count int) (readsPerKey float64) {
+	const keysPerFlush, oddMultiplier = 4000, 2654435761
+	base.readCount = 0
+	for number := first; number < first+count; number++ {
+		key := makeFilteredKey(0, number*oddMultiplier)
+		if _, isFound := cache.Get(key); isFound {
+			t.Fatalf("key %x exists before its Set", key)
+		}
+		// The keys between two flushes are set while the scans of the first are in progress.
+		if cache.Set(key, nil); number%keysPerFlush == 0 {
+			flush := cache.StartFlush()
+			flush.WriteTo(base)
+			flush.LoadFilter()
+		}
+		if earlier := makeFilteredKey(0, number*7/8*oddMultiplier); cache.filter.isAbsent(earlier) {
+			t.Fatalf("the filter lacks key %x", earlier)
+		}
+	}
+	flushCache(cache, base)
+	return float64(base.readCount) / float64(count)
+}
+
+func TestFilterAnswersMissesAmongAMillionKeys(t *testing.T) {
+	if testing.Short() {
+		t.Skip("stores 1.3 million keys")
+	}
+	t.Parallel()
+	const stepCount, keysPerStep = 10, 100_000
+	cache, base := newFilteredCache(0)
+	createKeys(t, cache, base, 0, keysPerStep)
+	for step := 1; step < stepCount; step++ {
+		require.Less(t, createKeys(t, cache, base, step*keysPerStep, keysPerStep), 0.01, "step %d", step)
+	}
+	require.Less(t, cache.filter.size, 5*stepCount*keysPerStep)
+
+	// A restarted replica loads the filter beside its first creates.
+	cache = NewCache(base, 0)
+	cache.FilterTable(filteredTable, 3)
+	createKeys(t, cache, base, stepCount*keysPerStep, 3*keysPerStep)
+	require.Less(t, createKeys(t, cache, base, (stepCount+3)*keysPerStep, keysPerStep/10), 0.01)
+}
+
+func TestFullFilterKeepsItsRecentlyUsedPart(t *testing.T) {
+	for name, maxSize := range map[string]int{"too many bytes": 64 << 10, "too many prefixes": maxFilterSize} {
+		cache, base := newFilteredCache(10)
+		cache.filter.maxSize = maxSize
+		countBaseReads(t, cache, base, 0, minScanMissCount)
+		for prefix := range 2 * maxPrefixCount {
+			if countBaseReads(t, cache, base, 1+prefix, minScanMissCount); prefix%16 == 0 {
+				flushCache(cache, base)
+				require.Zero(t, countBaseReads(t, cache, base, 0, 10), "%s: prefix %d", name, prefix)
+			}
+		}
+		require.LessOrEqual(t, cache.filter.size, maxSize+16*(segmentOverhead+8*minSegmentCapacity/keysPerWord), name)
+		require.Zero(t, countBaseReads(t, cache, base, 2*maxPrefixCount-16, minScanMissCount), name)
+	}
+}
+
+func TestFilterOfShortLivedKeysStaysSmall(t *testing.T) {
+	cache, base := newFilteredCache(0)
+	for number := range 200_000 {
+		key := makeFilteredKey(0, number)
+		cache.Get(key)
+		cache.Set(key, nil)
+		if cache.Delete(key); number%500 == 0 {
+			flushCache(cache, base)
+		}
+	}
+	require.Less(t, base.readCount, 3000)
+	require.Len(t, cache.filter.prefixes[string(makeFilteredKey(0, 0)[:3])].segments, 1)
 }

@@ -23,7 +23,7 @@ type Flush struct {
 	pairs []pair
 	rows  Rows
 	base  Reader
-	scans []prefixScan
+	scans []segmentScan
 }
 
 // GetDirtySize estimates the memory that the writes since the last StartFlush occupy, in bytes.
