@@ -491,6 +491,7 @@ Bugs:
 - [Measurements up to the first builds of version 4](benchmark-archive.md)
 - [What a node does beside its requests](node-cost.md)
 - [A busy replica writes no responses](busy-replica-writes.md)
+- [Waiting reads and answers are indexed](indexed-waiters.md)
 - [Where a save's time goes](save-phases.md) (patches: [save-phases-variants](save-phases-variants.patch))
 - [Where the time goes at full size](where-the-time-goes.md) (patches: [where-the-time-goes-slices](where-the-time-goes-slices.patch))
 

@@ -60,6 +60,7 @@ func (replica *Replica) Advance(now time.Time) {
 	}
 	if due&triggerTick != 0 {
 		replica.progress.observeTick()
+		replica.release.waiters.wakeAll()
 		replica.expireSubleases(now)
 		replica.expireWriteLeases(now)
 		replica.yieldDelegations(now)
@@ -82,7 +83,7 @@ func (replica *Replica) Advance(now time.Time) {
 		replica.resumeThrottledReads(now)
 	}
 	if due&triggerApply != 0 {
-		replica.resumeReads(nil, now)
+		replica.resumeReads(due&triggerTick != 0, now)
 		replica.retryBlockedOperations(now)
 		replica.admitWaiting(now)
 	}

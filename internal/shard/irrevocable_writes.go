@@ -84,7 +84,7 @@ func (replica *Replica) isHeldElsewhere(inode volume.InodeID) bool {
 }
 
 func (replica *Replica) scheduleParkedReads() {
-	if len(replica.parked.reads) > 0 {
+	if replica.parked.reads.blocked.Len() > 0 {
 		replica.schedule.add(triggerApply)
 	}
 }

@@ -220,6 +220,14 @@ func (table *Subleases) finishRecall(recall *Recall) {
 	for _, index := range recall.blockedIndexes {
 		removeFromIndex(table.recallsByIndex, index, recall)
 	}
+	table.finishedIndexes = append(table.finishedIndexes, recall.blockedIndexes...)
+}
+
+// TakeFinishedIndexes returns the entries for which a recall has finished since the last call, in any order and with repeats.
+// The result is valid until the next recall finishes.
+func (table *Subleases) TakeFinishedIndexes() (indexes []uint64) {
+	indexes, table.finishedIndexes = table.finishedIndexes, table.finishedIndexes[:0]
+	return indexes
 }
 
 func removeFromIndex[K, V comparable](index map[K][]V, key K, value V) {

@@ -91,6 +91,8 @@ type Subleases struct {
 	// recallsByKey and recallsByIndex contain the outstanding recalls.
 	recallsByKey   KeyMap[[]*Recall]
 	recallsByIndex map[uint64][]*Recall
+	// finishedIndexes is the next result of TakeFinishedIndexes.
+	finishedIndexes []uint64
 }
 
 // NewSubleases returns an empty table.
