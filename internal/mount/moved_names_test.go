@@ -123,11 +123,13 @@ func TestSmallNameLimitsDropNoGuarantee(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("nested mounts need root")
 	}
+	// A guest is too slow to compile, so the process that starts it does, and the guest inherits the path.
+	const executableVariable = "KIVO_TEST_SMALL_LIMITS_EXECUTABLE"
+	if devtest.IsIsolated() && !devtest.IsGuest() {
+		require.NoError(t, os.Setenv(executableVariable, buildWithSmallNameLimits(t))) //nolint:usetesting // t.Setenv forbids t.Parallel.
+	}
 	runOnCluster(t, func(cluster *testCluster) {
-		if devtest.IsGuest() {
-			t.Skip("the test compiles kivo, which exceeds its timeout under emulation")
-		}
-		executable := buildWithSmallNameLimits(t)
+		executable := os.Getenv(executableVariable)
 		cluster.west = cluster.addForegroundMount(t, "west", func(command *exec.Cmd) error {
 			command.Path, command.Args = executable, append(command.Args, "--allow-hidden-callers=false")
 			return command.Start()

@@ -31,7 +31,7 @@ const (
 // run in a guest, where the process is executed again with the same arguments and test is called.
 func Run(t *testing.T, test func(*Cluster), flags ...string) {
 	t.Helper()
-	if os.Getenv(isolatedVariable) == "" {
+	if !IsIsolated() {
 		runInChildProcess(t)
 		return
 	}
@@ -71,6 +71,9 @@ func runInChildProcess(t *testing.T) {
 	t.Logf("%s", output)
 	require.NoError(t, err)
 }
+
+// IsIsolated reports whether this is the process that Run has started for one test.
+func IsIsolated() bool { return os.Getenv(isolatedVariable) != "" }
 
 // IsGuest reports whether the test runs in an emulated guest.
 func IsGuest() bool { return os.Getenv(guestClusterVariable) != "" }
