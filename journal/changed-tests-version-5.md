@@ -40,3 +40,23 @@ The rule: no limit, timing, workload or seed changes to make a test pass, and a 
 - The other reproducers changed only in wording, in shared setup, or to a stricter assertion.
 - No script of `regression/programs` was found to lose its trigger. The uploads of PHP use `O_EXCL`. Of those with a plain create, four were run with a trace of `close`, and each still lost its writes.
   They do not require that, so they would pass if a write were committed before the kill.
+
+## Reproducers that are not in `regression/`
+
+These repeat a kept test's bug, or need a mechanism or a release that is gone. The last column is one run of the unchanged reproducer on `40fb06e0`, on a busy machine.
+
+| Reproducer | Kept instead | Result |
+|---|---|---|
+| `diff_omits_modified_hard_links`, `diff_misses_names_of_modified_file` | `operator/snapshot_diff_omits_modified_link` | both pass |
+| `extract_drops_files_of_dot_archive` | `connectors/extract_strips_extra_component` | passes |
+| `extract_refuses_pzstd_archive` | `connectors/extract_refuses_valid_compression` | passes |
+| `lock_waiter_loses_queue_position` | `locks/lock_waiter_loses_its_position` | passes |
+| `restored_create_ignores_revoked_access` | `creates/late_create_ignores_revoked_access` | passes |
+| `open_files_livelock_mount` | `mount/open_files_make_sendfile_miss_save` | passes |
+| `scan_stops_getcwd_following_renames` | `TestSmallNameLimitsDropNoGuarantee` | passes |
+| `lost_holder_creates_file_under_next_holders_lock` | `creates/lost_holder_creates_no_file` | stops at an `EIO`, presumably of its first write, which now waits for the create |
+| `removals_fail_create_in_short_partition` | `creates/removals_elsewhere_refuse_create` | no verdict: its removals took so long that the session ended |
+| `sync_deletes_saved_copy_of_placeholder` | nothing; placeholders are gone | cannot run |
+| `deletion_under_snapshot_stops_full_volume` | `data/deletion_under_snapshot_exhausts_disks`, an open bug | not run |
+| `partition_loses_untaken_locks` | `locks/reclaim_loses_untouched_lock` has the symptom, but not the limit of 65,536 holders | not run |
+| Four cases of an upgrade from version 3 | the [refusal of that version](bug-upgrade-state-inferred.md#tests) | cannot run |
