@@ -106,6 +106,7 @@ Bugs:
 
 - [Transactions and directory moves](transactions.md)
 - [Placing directories in shards](placement.md)
+- [Reserving consecutive shards for neighbouring directories](ordered-placement.md)
 - [Races between a check and its commit](path-races.md)
 - [A large namespace](large-namespace.md)
 - [Directory offsets that survive changes](directory-offsets.md)

@@ -40,7 +40,9 @@
 //   - It has 16 siblings or more: home/USER.
 //   - It has 3 siblings or more, and the parent's shard has over 1.25 times the mean number of inodes, plus 1,024.
 //
-// Under the first rule, the first 3 siblings go to one shard, so tmp, new and cur always stay together. Any other goes to the next
-// shard in rotation that is not oversized (under the last rule: not above the mean) and has at most twice the mean rate of changes,
-// plus 200 per second.
+// Under the first rule, each of a directory's first 5 subdirectories has a shard reserved. These are consecutive, and differ from those
+// of the directory's siblings and, as far as the shard count allows, of their subdirectories. The first 3 siblings go to their parent's
+// reserved shard, so tmp, new and cur always stay together. So does a first sibling that is a date. The next 2, and a name such as
+// sessions or locks, go to their own. Any other directory goes to the next shard in rotation that is not oversized (under the last
+// rule: not above the mean) and has at most twice the mean rate of changes, plus 200 per second.
 package txn

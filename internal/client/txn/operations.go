@@ -55,7 +55,12 @@ func (c *Coordinator) makeDirectory(ctx context.Context, name Name, template *me
 		c.background.Go(func() { c.placer.refreshUsage(c.ctx) })
 	}
 	// The link count may include the pending names, so a sum could separate the first siblings.
-	for siblingCount := max(int(parent.LinkCount)-2, pendingCount); ; {
+	siblingCount := int(parent.LinkCount) - 2
+	// A few pending names do not count, because they can arrive in any order, and the ordered siblings need distinct counts.
+	if pendingCount >= orderedSiblingCount {
+		siblingCount = max(siblingCount, pendingCount)
+	}
+	for {
 		attempt := template.CloneVT()
 		chosen := c.placer.placeDirectory(name, parent, attempt, siblingCount)
 		if forcedShard != nil {

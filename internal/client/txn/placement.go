@@ -25,6 +25,8 @@ const (
 	groupedSiblingCount = 3
 	// A directory is a bucket if it has wideSiblingCount siblings, or its name is a date or a hash.
 	wideSiblingCount = 16
+	// orderedSiblingCount subdirectories of a directory with spread levels get consecutive shards. See getBlockStart.
+	orderedSiblingCount = 5
 	// rootSpreadLevelCount is the root's metapb.Attributes.SpreadLevelCount, whatever it contains.
 	rootSpreadLevelCount = 6
 
@@ -44,6 +46,8 @@ var (
 	dateName = regexp.MustCompile(`^[0-9]{2,4}$`)
 	// hashName matches a level of a hashed tree.
 	hashName = regexp.MustCompile(`^[0-9a-fA-F]{1,2}$`)
+	// inPlaceName matches a directory whose files are locked and rewritten, and not renamed from or to a sibling.
+	inPlaceName = regexp.MustCompile(`(?i)(^|[-_.])(sess|sessions?|locks?)$`)
 )
 
 func isGeneratedName(name string) bool {
@@ -116,6 +120,17 @@ type placement struct {
 	siblingLimit int
 }
 
+// getBlockStart returns the first of the orderedSiblingCount consecutive shards for the subdirectories of parent.
+//
+// Directories that are created together have no load yet, and hashes would put two of seven into one of 24 shards in most trees.
+// So siblings take consecutive shards, which are on different nodes, and sibling i gives its own subdirectories the
+// block that is i+1 blocks further. All clients compute the same, because the sibling count is a precondition of the mkdir.
+// GroupShard stores i*shardCount plus the shard.
+func (p *placer) getBlockStart(parent *metapb.Attributes) int {
+	shard, index := int(parent.GroupShard)%p.shardCount, int(parent.GroupShard)/p.shardCount
+	return shard - index + (index+1)*orderedSiblingCount
+}
+
 // placeDirectory places a new directory in parent, and sets the fields of template that place its own subdirectories.
 func (p *placer) placeDirectory(name Name, parent, template *metapb.Attributes, siblingCount int) placement {
 	levelCount := parent.SpreadLevelCount
@@ -125,19 +140,73 @@ func (p *placer) placeDirectory(name Name, parent, template *metapb.Attributes, 
 	firstShard := name.Directory.Shard()
 	if levelCount > 0 {
 		firstShard = volume.ShardID(int(parent.GroupShard) % p.shardCount)
-		if !isGeneratedName(name.Name) {
-			template.SpreadLevelCount, template.GroupShard = levelCount-1, uint32(hashToShard(name, p.shardCount))
-		}
+	}
+	switch isDate := dateName.MatchString(name.Name); {
+	case levelCount > 0 && isDate && siblingCount == 0:
+		// The first date takes the shard that is reserved for the parent's subdirectories, and passes it on.
+		template.SpreadLevelCount, template.GroupShard = levelCount-1, parent.GroupShard
+		return placement{shard: firstShard, siblingLimit: 1}
+	case isDate:
+		return placement{shard: p.chooseShard(name, siblingCount, firstShard, levelCount > 0)}
+	case levelCount > 0 && !isGeneratedName(name.Name):
+		template.SpreadLevelCount = levelCount - 1
+		return p.placeGroup(name, parent, template, siblingCount, firstShard)
 	}
 	limit := wideSiblingCount
-	if levelCount > 0 || isGeneratedName(name.Name) {
+	if isGeneratedName(name.Name) {
 		limit = groupedSiblingCount
 	}
 	chosen := placement{shard: p.chooseShard(name, siblingCount, firstShard, levelCount > 0)}
-	if siblingCount < limit && !dateName.MatchString(name.Name) {
+	if siblingCount < limit {
 		chosen.siblingLimit = limit
 	}
 	return chosen
+}
+
+// placeGroup is placeDirectory for a parent with spread levels and a name that is not generated.
+func (p *placer) placeGroup(name Name, parent, template *metapb.Attributes, siblingCount int, firstShard volume.ShardID) placement {
+	if siblingCount >= orderedSiblingCount {
+		template.GroupShard = uint32(hashToShard(name, p.shardCount))
+		// A name that continues a numbered series continues its shards.
+		if _, number := splitFinalNumber(name.Name); number == uint64(siblingCount) || number == uint64(siblingCount)+1 {
+			template.GroupShard = uint32((p.getBlockStart(parent) + int(number)) % p.shardCount)
+		}
+		return placement{shard: p.chooseShard(name, siblingCount, firstShard, true)}
+	}
+	ownShard := (p.getBlockStart(parent) + siblingCount) % p.shardCount
+	template.GroupShard = uint32(siblingCount*p.shardCount + ownShard)
+	chosen := placement{shard: volume.ShardID(ownShard), siblingLimit: siblingCount + 1}
+	if siblingCount < groupedSiblingCount && !inPlaceName.MatchString(name.Name) {
+		chosen.shard = firstShard
+	} else if !p.hasRoom(chosen.shard) {
+		chosen.shard = p.chooseShard(name, groupedSiblingCount, firstShard, true)
+	}
+	return chosen
+}
+
+// getMeanUsageLocked sets only inodeCount and entryRate.
+func (p *placer) getMeanUsageLocked() (mean shardUsage) {
+	for _, usage := range p.mu.shards {
+		mean.inodeCount += usage.inodeCount / float64(p.shardCount)
+		mean.entryRate += usage.entryRate / float64(p.shardCount)
+	}
+	return mean
+}
+
+func (usage shardUsage) isOversized(mean shardUsage) bool {
+	return usage.inodeCount > oversizeFactor*mean.inodeCount+oversizeMargin
+}
+
+func (usage shardUsage) isOverloaded(mean shardUsage) bool {
+	return usage.entryRate > overloadFactor*mean.entryRate+overloadMargin
+}
+
+// hasRoom reports whether shard is neither oversized nor overloaded.
+func (p *placer) hasRoom(shard volume.ShardID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	usage, mean := p.mu.shards[shard], p.getMeanUsageLocked()
+	return !usage.isOversized(mean) && !usage.isOverloaded(mean)
 }
 
 // chooseShard returns the shard of a new directory. The first siblings go to
@@ -149,17 +218,11 @@ func (p *placer) chooseShard(name Name, siblingCount int, firstShard volume.Shar
 	if siblingCount < groupedSiblingCount && !dateName.MatchString(name.Name) {
 		return firstShard
 	}
-	var meanCount, meanRate float64
-	for _, usage := range shards {
-		meanCount += usage.inodeCount / float64(len(shards))
-		meanRate += usage.entryRate / float64(len(shards))
-	}
-	countLimit := oversizeFactor*meanCount + oversizeMargin
-	if isBucket := siblingCount >= wideSiblingCount || isGeneratedName(name.Name); !isBucket && !isSpread {
-		if shards[parentShard].inodeCount <= countLimit {
-			return parentShard
-		}
-		countLimit = meanCount
+	mean := p.getMeanUsageLocked()
+	// Any other directory leaves only an oversized shard, and only for one that is not above the mean.
+	isSeparate := siblingCount >= wideSiblingCount || isGeneratedName(name.Name) || isSpread
+	if !isSeparate && !shards[parentShard].isOversized(mean) {
+		return parentShard
 	}
 	if p.mu.lastShard < 0 {
 		// Clients that create few directories each must not all start at the same shard.
@@ -169,18 +232,24 @@ func (p *placer) chooseShard(name Name, siblingCount int, firstShard volume.Shar
 		p.mu.lastShard = (p.mu.lastShard + 1) % len(shards)
 		shard, usage := volume.ShardID(p.mu.lastShard), shards[p.mu.lastShard]
 		// The shard that has the first siblings already takes a turn only if it is well below the mean.
-		if usage.inodeCount <= countLimit && usage.entryRate <= overloadFactor*meanRate+overloadMargin &&
-			(shard != firstShard || usage.inodeCount*oversizeFactor < meanCount) {
+		if !usage.isOversized(mean) && !usage.isOverloaded(mean) && (isSeparate || usage.inodeCount <= mean.inodeCount) &&
+			(shard != firstShard || usage.inodeCount*oversizeFactor < mean.inodeCount) {
 			return shard
 		}
 	}
 	return parentShard
 }
 
+// splitFinalNumber returns 0 if name does not end in a digit.
+func splitFinalNumber(name string) (stem string, number uint64) {
+	stem = strings.TrimRight(name, "0123456789")
+	number, _ = strconv.ParseUint(name[len(stem):], 10, 64) // Any value serves after an overflow.
+	return stem, number
+}
+
 // hashToShard gives consecutive shards to siblings whose names differ by a consecutive final number.
 func hashToShard(name Name, shardCount int) int {
-	stem := strings.TrimRight(name.Name, "0123456789")
-	number, _ := strconv.ParseUint(name.Name[len(stem):], 10, 64) // Any value serves if there is none.
+	stem, number := splitFinalNumber(name.Name)
 	hash := rand.NewPCG(uint64(name.Directory), uint64(crc32.ChecksumIEEE([]byte(stem)))).Uint64()
 	return int((hash>>1 + number) % uint64(shardCount))
 }

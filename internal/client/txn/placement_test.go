@@ -181,3 +181,59 @@ func TestSiblingsOfManyClientsSpread(t *testing.T) {
 		})
 	}
 }
+
+// requireDistinctShards fails if two of paths are in one shard.
+func (b *builder) requireDistinctShards(paths ...string) {
+	pathByShard := map[volume.ShardID]string{}
+	for _, path := range paths {
+		shard := b.makeAll(path).Shard()
+		require.Empty(b.t, pathByShard[shard], "%s is in shard %d too", path, shard)
+		pathByShard[shard] = path
+	}
+}
+
+func TestUsesOfOneApplicationGetDistinctShards(t *testing.T) {
+	for _, order := range [][]string{{"uploads", "spool", "sessions"}, {"sessions", "uploads", "spool"}, {"spool", "sessions", "tmp", "uploads"}} {
+		runBuilder(t, func(b *builder) {
+			for _, name := range order {
+				b.makeAll("/srv/" + name)
+			}
+			b.requireDistinctShards("/srv/uploads", "/srv/sessions", "/srv/spool/tmp")
+			require.Equal(t, b.makeAll("/srv/spool/tmp").Shard(), b.makeAll("/srv/spool/new").Shard())
+			require.Equal(t, b.makeAll("/srv/spool/tmp").Shard(), b.makeAll("/srv/spool/cur").Shard())
+			require.Equal(t, b.makeAll("/app/uploads").Shard(), b.makeAll("/app/tmp").Shard())
+		})
+	}
+}
+
+// TestRacingClientsSeparateBusyDirectories lets one client for each path create it at once, as mkdir -p does.
+func TestRacingClientsSeparateBusyDirectories(t *testing.T) {
+	paths := []string{
+		"shared/spool0/new", "shared/spool1/new", "shared/spool2/new", "shared/uploads/2027/01", "shared/log/records",
+		"east/sessions", "west/sessions", "europe/sessions",
+	}
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			v, random := namespacetest.NewVolume(t, 32), rand.New(rand.NewPCG(seed, 0))
+			shards := make([]volume.ShardID, len(paths))
+			var creators sync.WaitGroup
+			for index, path := range paths {
+				client := v.NewClient(uint64(index), time.Duration(1+random.IntN(40))*time.Millisecond)
+				creators.Go(func() {
+					directory := volume.RootInode
+					for name := range strings.SplitSeq(fmt.Sprintf("srv/site%d/%s", seed, path), "/") {
+						if _, err := client.Coordinator.Create(t.Context(), newName(directory, name), txn.NewInode{Mode: syscall.S_IFDIR}); err != nil {
+							assert.ErrorIs(t, err, syscall.EEXIST)
+						}
+						inode, err := namespacetest.FileSystem{Client: client}.Lookup(uint64(directory), name)
+						assert.NoError(t, err)
+						directory = volume.InodeID(inode)
+					}
+					shards[index] = directory.Shard()
+				})
+			}
+			creators.Wait()
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(shards))), len(paths), "seed %d: shards %v", seed, shards)
+		})
+	}
+}

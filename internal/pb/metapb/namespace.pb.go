@@ -280,7 +280,7 @@ type Attributes struct {
 	// The number of levels below a directory whose new directories leave their parent's
 	// shard. It becomes 0 when the directory gets an entry that is not a directory.
 	SpreadLevelCount uint32 `protobuf:"varint,17,opt,name=spread_level_count,json=spreadLevelCount,proto3" json:"spread_level_count,omitempty"`
-	// The shard of a directory's first subdirectories, while spread_level_count is not 0.
+	// Modulo the shard count, the shard of a directory's first subdirectories, while spread_level_count is not 0. The quotient is its index among its siblings, or 0.
 	GroupShard uint32 `protobuf:"varint,18,opt,name=group_shard,json=groupShard,proto3" json:"group_shard,omitempty"`
 	// Set for good once the file has been appended to, shortened, or extended by a later writer. Needs cluster version 4.
 	IsResized bool `protobuf:"varint,19,opt,name=is_resized,json=isResized,proto3" json:"is_resized,omitempty"`
