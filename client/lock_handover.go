@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/client/router"
-	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -70,22 +68,6 @@ func (inodes *InodeClient) checkLossSince(startTime time.Time) error {
 		return errGuardedChangesLost
 	}
 	return nil
-}
-
-// commitBeforeRemoving precedes the removal or replacement of names. For a locked file that is a release:
-// the next holder creates and locks another file under the name, without waiting for this one.
-func (inodes *InodeClient) commitBeforeRemoving(ctx context.Context, names ...txn.Name) {
-	if !inodes.locks.HasTables() {
-		return
-	}
-	for _, name := range names {
-		entry, err := inodes.LookupName(ctx, Inode(name.Directory), name.Name)
-		isUnknown := err != nil && ctx.Err() == nil && !errors.Is(err, syscall.ENOENT)
-		if isUnknown || len(inodes.locks.ListHoldings(volume.InodeID(entry.Inode))) > 0 {
-			inodes.commitChanges(time.Now())
-			return
-		}
-	}
 }
 
 // prepareSession implements router.Config.PrepareSession.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/kivane/kivo/internal/client/metacache"
 	"github.com/kivane/kivo/internal/client/router"
@@ -74,6 +75,14 @@ func (backend transactionBackend) LockDirectoryMoves(ctx context.Context) (func(
 func (backend transactionBackend) PrepareLink(ctx context.Context, inode volume.InodeID) error {
 	return backend.inodes.prepareLink(ctx, inode)
 }
+
+func (backend transactionBackend) MayHoldLocks() bool { return backend.inodes.locks.HasTables() }
+
+func (backend transactionBackend) IsLocked(inode volume.InodeID) bool {
+	return len(backend.inodes.locks.ListHoldings(inode)) > 0
+}
+
+func (backend transactionBackend) CommitGuardedChanges() { backend.inodes.commitChanges(time.Now()) }
 
 func (backend transactionBackend) Submit(shard volume.ShardID, operation *metapb.NamespaceOperation, done func(*metapb.NamespaceResult, error)) {
 	session, err := backend.inodes.getWritableSession()

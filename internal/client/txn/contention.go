@@ -34,6 +34,8 @@ type contention struct {
 	tenant *uint64
 	// hasCrossedBoundary is set if the last attempt in several shards was refused at the boundary of a tenant.
 	hasCrossedBoundary bool
+	// hasCommittedGuardedChanges is set once commitBeforeRemovals has covered the changes that precede the operation.
+	hasCommittedGuardedChanges bool
 }
 
 func (c *Coordinator) newContention() *contention {

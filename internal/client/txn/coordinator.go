@@ -42,6 +42,12 @@ type Backend interface {
 	// PrepareLink precedes each attempt that gives an existing regular file a name. It makes the client's
 	// changes of the file durable, so that the name never appears without them, and fails if they are lost.
 	PrepareLink(ctx context.Context, inode volume.InodeID) error
+	// MayHoldLocks is false only if IsLocked is false for every inode. Neither does I/O.
+	MayHoldLocks() bool
+	// IsLocked reports whether the client holds a lock on inode.
+	IsLocked(inode volume.InodeID) bool
+	// CommitGuardedChanges makes the client's buffered changes of all files durable, as an unlock does.
+	CommitGuardedChanges()
 	// Submit sends operation, after those submitted earlier, and does not wait. It calls
 	// done exactly once, with an error if the outcome is unknown. done does not block.
 	Submit(shard volume.ShardID, operation *metapb.NamespaceOperation, done func(*metapb.NamespaceResult, error))
@@ -111,6 +117,7 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 		}
 		var outcome outcome
 		if err == nil {
+			state.commitBeforeRemovals(attempt.transaction)
 			attempt.transaction.PathChecks = GetPath(ctx).listChecks()
 			view.addCaller(attempt.transaction, GetCaller(ctx))
 			outcome, err = state.execute(ctx, view, attempt.transaction)

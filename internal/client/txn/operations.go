@@ -149,15 +149,17 @@ func (c *Coordinator) Unlink(ctx context.Context, name Name) ([]*metapb.Attribut
 		return nil, err
 	}
 	return c.run(ctx, func(v *view) (plan, error) {
-		target := v.getCachedEntry(name)
+		target, err := v.findReplaced(ctx, name)
 		switch {
+		case err != nil:
+			return plan{}, err
 		case target.isDirectory():
 			return planResult(syscall.EISDIR, target), nil
 		case !target.isPresent() && target.snapshot != 0:
 			return planResult(syscall.ENOENT, target), nil
 		}
 		step := target.replaceBy(fact{})
-		step.ReplacesAnyLocalFile = target.isLocalFileOrAbsent()
+		step.ReplacesAnyLocalFile = v.mayReplaceAnyFile(target)
 		return plan{transaction: &metapb.Transaction{Entries: []*metapb.EntryStep{step}}}, nil
 	})
 }

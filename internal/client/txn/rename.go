@@ -41,9 +41,12 @@ func planRename(ctx context.Context, v *view, from, to Name, flags uint32) (plan
 	// The shard of a file checks that it may replace another, and so must know whether it does.
 	isSourceRemote := !source.isDirectory() && source.inode.Shard() != to.Directory.Shard()
 	if flags == RenameExchange || flags == 0 && isSourceRemote {
-		if target, err = v.find(ctx, to); err != nil {
-			return plan{}, err
-		}
+		target, err = v.find(ctx, to)
+	} else if flags == 0 && target.isPresent() && !source.isDirectory() {
+		target, err = v.findReplaced(ctx, to)
+	}
+	if err != nil {
+		return plan{}, err
 	}
 	if flags == RenameExchange {
 		moved = append(moved, target)
@@ -89,7 +92,7 @@ func planRename(ctx context.Context, v *view, from, to Name, flags uint32) (plan
 	case !source.isDirectory() && target.isDirectory():
 		return planResult(syscall.EISDIR, source, target), nil
 	case flags == 0 && !source.isDirectory():
-		targetStep.ReplacesAnyLocalFile = target.isLocalFileOrAbsent() && (target.isPresent() || !isSourceRemote)
+		targetStep.ReplacesAnyLocalFile = v.mayReplaceAnyFile(target) && (target.isPresent() || !isSourceRemote)
 	}
 	return plan{transaction: &metapb.Transaction{Entries: []*metapb.EntryStep{sourceStep, targetStep}, ParentChecks: parentChecks}}, nil
 }

@@ -52,10 +52,12 @@ type view struct {
 	snapshotCount int
 	// requiresOwnership has what failed attempts have observed of directories; see metapb.EntryStep.
 	requiresOwnership map[volume.InodeID]bool
+	// mayHoldLocks is Backend.MayHoldLocks at the start of the operation.
+	mayHoldLocks bool
 }
 
 func newView(backend Backend) *view {
-	return &view{backend: backend, facts: map[Name]fact{}, requiresOwnership: map[volume.InodeID]bool{}}
+	return &view{backend: backend, facts: map[Name]fact{}, requiresOwnership: map[volume.InodeID]bool{}, mayHoldLocks: backend.MayHoldLocks()}
 }
 
 func (v *view) record(name Name, entry *metapb.DirectoryEntry, snapshot int) fact {
@@ -77,6 +79,11 @@ func (v *view) find(ctx context.Context, name Name) (fact, error) {
 	if known := v.getCachedEntry(name); known.isPresent() || known.snapshot != 0 {
 		return known, nil
 	}
+	return v.readEntry(ctx, name)
+}
+
+// readEntry makes a linearizable read of name.
+func (v *view) readEntry(ctx context.Context, name Name) (fact, error) {
 	entry, err := v.backend.Lookup(ctx, name)
 	if err != nil {
 		return fact{}, convertStale(err)

@@ -149,6 +149,15 @@ func (client *Client) NewInode(_ context.Context, shard volume.ShardID) (volume.
 	return volume.NewInodeID(shard, uint32(client.session), uint32(client.nextCounter())), nil
 }
 
+// MayHoldLocks implements txn.Backend. The client takes no locks.
+func (client *Client) MayHoldLocks() bool { return false }
+
+// IsLocked implements txn.Backend.
+func (client *Client) IsLocked(volume.InodeID) bool { return false }
+
+// CommitGuardedChanges implements txn.Backend.
+func (client *Client) CommitGuardedChanges() {}
+
 // PrepareLink implements txn.Backend. The client buffers nothing.
 func (client *Client) PrepareLink(context.Context, volume.InodeID) error { return nil }
 
