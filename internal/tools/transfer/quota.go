@@ -51,6 +51,11 @@ func (t *transfer) publishWithinQuota(ctx context.Context, current item, publish
 		return err
 	}
 	t.recordRelease() // The temporary file.
+	if isFreed, searchErr := t.replacesAllNames(ctx, current); searchErr != nil {
+		return searchErr
+	} else if !isFreed {
+		return t.retryAfterRelease(ctx, parent, func() error { return publish(false) })
+	}
 	if size := int64(source.Size); parent.inodes.GetRoot() != client.RootInode {
 		if size > maxTenantOverdraft || t.overdraft.Acquire(ctx, size) != nil {
 			return err

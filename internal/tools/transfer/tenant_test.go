@@ -53,6 +53,29 @@ func TestRestoreNeedsQuotaOnlyForItsResult(t *testing.T) {
 	})
 }
 
+func TestRestoreFreesAHardLinkedFileOnlyWithAllItsNames(t *testing.T) {
+	runEmptyFixture(t, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		for _, name := range []string{"/first", "/second"} {
+			require.NoError(t, f.writer.MkdirAll(ctx, destination+name, 0o755))
+		}
+		require.NoError(t, f.writer.WriteFile(ctx, destination+"/first/video", make([]byte, 10<<20), 0o644))
+		require.NoError(t, f.writer.Link(ctx, destination+"/first/video", destination+"/second/video"))
+		f.createTenant(destination, client.Quota{Size: 16 << 20})
+		testclient.CreateSnapshot(t, f.cluster, "before")
+		require.NoError(t, f.writer.Truncate(ctx, destination+"/first/video", 9<<20))
+		for _, path := range []string{"/first/video", "/first"} {
+			_, err := f.restore(destination+path, "", transfer.Options{})
+			require.Error(t, err, "the name in /second keeps the replaced file")
+		}
+		_, err := f.restore(destination, "", transfer.Options{})
+		require.NoError(t, err)
+		video, err := f.writer.Resolve(ctx, destination+"/second/video")
+		require.NoError(t, err)
+		require.EqualValues(t, 10<<20, video.Size)
+	})
+}
+
 func TestReplacedTreeKeepsTheFilesOfItsTenant(t *testing.T) {
 	runEmptyFixture(t, func(t *testing.T, f *fixture) {
 		ctx := t.Context()

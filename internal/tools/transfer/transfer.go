@@ -138,6 +138,7 @@ type transfer struct {
 	releaseTime atomic.Pointer[time.Time]
 	// overdraft counts the bytes of the replacements in progress beyond a quota.
 	overdraft        *semaphore.Weighted
+	replacedLinks    replacedLinkTable
 	localFileSystems localFileSystems
 	// destinationRoots has the fileID of each directory that an operand is copied to.
 	destinationRoots sync.Map
