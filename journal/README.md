@@ -53,6 +53,7 @@ Bugs:
 - [Accepted creates](accepted-creates.md)
 - [Lost creates](lost-creates.md)
 - [The first write waits for the create](first-write.md)
+- [An ignored error published a part of a file](bug-ignored-error-publishes-a-part.md)
 - [Failed commits, lost writes and a full volume](failed-commits.md)
 - [Which incomplete files cannot be read](first-save-rule.md)
 - [Writer registration is removed](writer-registration-removed.md)
@@ -432,6 +433,7 @@ Bugs:
 - [A repeated `restore --keep-existing` took its own unfinished work for the user's](bug-resumed-restore-keeps-unfinished-tree.md)
 - [`restore --delete` emptied a tenant whose root had been renamed](bug-restore-empties-renamed-tenant.md)
 - [A restore failed in a tenant that was more than half full](bug-restore-needs-quota-for-two-copies.md)
+- [A restore of one name of a hard-linked file exceeded a quota](bug-restore-of-hard-link-exceeds-quota.md)
 - [`kivo cp` replaced a saved file with one that had lost its writes](bug-copy-bypasses-lost-writes.md)
 - [A killed copy leaves a partial file (open)](bug-partial-file-after-sigkill.md)
 - [`kivo rm -r` failed with ENOTEMPTY for a directory that was moved out](bug-removal-reports-moved-directory.md)

@@ -13,3 +13,7 @@
 
 `programs/close_changes_time_of_delayed_create` is expected to fail. It is the price of [the shard's clock](bug-delayed-change-keeps-old-time.md), and neither alternative was built.
 Keeping the ctime of the `open` makes incremental backups skip the file for good, which is worse. Waiting for the create in `fstat` adds a round trip to most creates, because most programs call `fstat` next.
+
+No rule gives all three of these: `fstat` answers without a round trip; `close` keeps that ctime; the ctime is no earlier than another region's last listing without the file.
+The mount answers `fstat` before it can know whether its links are down, so it shows the same ctime for every delay, and some delay exceeds any fixed lead.
+A ctime in the future [selects wrong files](bug-delayed-change-keeps-old-time.md#open-a-backup-that-starts-during-the-commit). The second property is the one to give up: it affects only files that stay empty, and loses nothing.

@@ -31,7 +31,7 @@ A version 5 log answers an old mount's mark of an absent file with `EIDRM`, on w
 
 ## What stays open
 
-Each has a script in `regression/expected_failures.txt`. The closures below were weighed by reasoning, and not built.
+The closures below were weighed by reasoning. The first and the fifth were [built later in a narrower form](bug-ignored-error-publishes-a-part.md).
 
 | Script | Closure | Why not |
 |---|---|---|

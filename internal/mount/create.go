@@ -18,6 +18,9 @@ const removalTimeout, totalRemovalTimeout = time.Second, 2 * time.Second
 
 // Create follows a lookup that found name absent. Without O_EXCL it opens a file that has taken the name since.
 func (handler *handler) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	if err := handler.checkCopyDestination(input.Pid, 0); err != nil {
+		return getStatus(err)
+	}
 	deadline := time.Now().Add(totalRemovalTimeout)
 	for {
 		status := handler.createFile(input, name, out)
@@ -42,6 +45,7 @@ func (handler *handler) createFile(input *fuse.CreateIn, name string, out *fuse.
 	if !status.Ok() {
 		return status
 	}
+	handler.copySources.setSource(input.Pid, nil)
 	handle.RecordLookups(lookupDuration)
 	return handler.registerFile(handle, entry.Inode, &entry.Attributes, flags, true, &out.OpenOut)
 }

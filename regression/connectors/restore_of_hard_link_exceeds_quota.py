@@ -1,6 +1,6 @@
 """Trigger: `kivo restore` replaces one name of a changed 10 MiB file with two names, in a tenant of 16 MiB.
 Promise (docs/guide/snapshots.md, Restoring): the usage exceeds --size only until about 12 s after the replacement.
-Expected: EDQUOT, or a usage within the limit 25 s later. Actual: status 0, and 20 MiB stay in use.
+Expected: EDQUOT, or a usage within the limit 25 s later.
 The control restores both names.
 """
 

@@ -1,11 +1,13 @@
 """Trigger: europe opens new files just as it is cut off, writes to each, and ignores the errors of close. Its sessions end.
 Meanwhile east treats each directory differently; see change_directories. Two of the files are on a mount with --subdir and on a tenant's mount.
 Expected: every write fails, since its create is not durable (promise 7). After the heal, and after a restart of the daemon, all mounts
-read the same tree, which has only east's files. `kivo sync --delete` copies that tree. Each upload can then be repeated by an append and a rename.
+read the same tree, which has only east's files. `kivo sync --delete` copies that tree. Each upload can then be repeated by an append and a rename,
+after one refused append where the daemon still knows the lost create.
 The control has no partition, so each write succeeds and each file exists.
 """
 
 import contextlib
+import errno
 import re
 import time
 from collections.abc import Iterator
@@ -16,6 +18,7 @@ from devcluster import DevCluster, PromiseBroken, run_script
 from lost_uploads import (
     FIRST_PART, open_during_partition, prepare_directory, repeat_missed_trigger, require_tree, start_first_write, wait_for_session,
 )
+from tenant_mounts import get_errno
 
 DIRECTORIES = ("untouched", "other_removal", "taken", "removed0", "removed1/a/b", "replaced", "quota", "subdirectory/batch", "tenant/spool")
 EAST_FILES = {"taken/part1": b"east", "replaced/part2": b"east", "quota/part2": b"east"}
@@ -53,9 +56,11 @@ def change_directories(cluster: DevCluster) -> None:
     cluster.run_kivo("quota", "set", "/site/quota", "--files", "1")
 
 
-def repeat_upload(path: Path) -> None:
+def repeat_upload(path: Path, is_refused_once: bool) -> None:
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
+        if is_refused_once and (number := get_errno(lambda: open(path, "ab").close())) != errno.EIO:
+            raise PromiseBroken(f"EIO for the first append to {path}, which may continue the lost part", f"errno {number}")
         with open(path, "ab") as file:
             file.write(b"again")
         path.rename(path.with_name("published"))
@@ -100,7 +105,9 @@ def check(is_control: bool) -> None:
         require_tree(expected, site, cluster.scratch / "copy")
 
         cluster.run_kivo("quota", "set", "/site/quota", "--files", "1000")
-        list(ThreadPoolExecutor(len(paths)).map(repeat_upload, paths))
+        # A mount remembers a lost create while its daemon and its directory last.
+        refusals = [not is_control and name == "tenant/spool" for name in DIRECTORIES]
+        list(ThreadPoolExecutor(len(paths)).map(repeat_upload, paths, refusals))
         for name in DIRECTORIES:
             expected[f"{name}/published"] = expected.pop(f"{name}/part1", b"") + b"again"
         require_tree(expected, cluster.west / "site")

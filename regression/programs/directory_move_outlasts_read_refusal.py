@@ -1,8 +1,7 @@
 """Trigger: a job fills a staging directory, and writes its last file by a shell redirection, during which europe's daemon is killed.
 The shell ignores the failed close. The job at once publishes the directory with shutil.move, on the same mount. The rename is refused,
 so Python copies the tree, and reaches the incomplete file after more than 20 s.
-Expected: the move fails, or publishes complete files. A refused rename keeps the copy that follows it from reading a never saved file.
-Actual: the refusal has ended. The move succeeds with an incomplete file that has no mark, and deletes the staging directory.
+Expected: the move fails, or publishes complete files. The refusal to read the file has ended by then, so the mount must refuse its copy.
 With --control the tree has 3 other files, so the copy reaches the incomplete one within 20 s.
 """
 
