@@ -496,6 +496,7 @@ Bugs:
 - [What a node does beside its requests](node-cost.md)
 - [A busy replica writes no responses](busy-replica-writes.md)
 - [Waiting reads and answers are indexed](indexed-waiters.md)
+- [The return of a directory skips keys with their own lease](search-of-covered-keys.md)
 - [Where a save's time goes](save-phases.md) (patches: [save-phases-variants](save-phases-variants.patch))
 - [Where the time goes at full size](where-the-time-goes.md) (patches: [where-the-time-goes-slices](where-the-time-goes-slices.patch))
 

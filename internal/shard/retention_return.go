@@ -69,7 +69,7 @@ func (replica *Replica) findReturningKeys() (subleased, recalled []volume.Key) {
 	subleased = replica.subleases.FindKeys(func(scope volume.InodeID) bool {
 		chain, _ := replica.state.GetChain(replica.store, scope)
 		return slices.ContainsFunc(chain, replica.isReturningRoot)
-	}, isMatch)
+	}, lease.KeySearch{IsMatch: isMatch, HasOwnLease: replica.hasOwnLease, MayMatchOwnLease: func(volume.InodeID) bool { return false }})
 	// A root's own attributes are in the scope of its parent.
 	for _, returned := range replica.listReturningLeases() {
 		if key := volume.InodeKey(returned.Inode); replica.subleases.IsLeased(key) && isMatch(key) && !slices.Contains(subleased, key) {

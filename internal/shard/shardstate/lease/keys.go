@@ -12,14 +12,20 @@ type slotIndex uint32
 // slot is the holders of one key, and the directory that the key was found under.
 type slot struct {
 	key     volume.Key
-	scope   volume.InodeID
+	list    slotList
 	holders []holderID
 	// pinCount is the number of holders that have pinned the key.
 	pinCount int
-	// previous and next link the slots of one scope.
+	// previous and next link the slots of one list.
 	previous, next slotIndex
 	// releasedValue is 0 if it is unknown.
 	releasedValue uint64
+}
+
+// slotList names one of the two lists of a scope's slots. KeySearch explains hasOwnLease.
+type slotList struct {
+	scope       volume.InodeID
+	hasOwnLease bool
 }
 
 // keyTable stores each subleased key once, however many clients hold it.
@@ -27,13 +33,13 @@ type keyTable struct {
 	slots       []slot
 	freeIndexes []slotIndex
 	byKey       KeyMap[slotIndex]
-	// byScope holds the first slot of each scope.
-	byScope     map[volume.InodeID]slotIndex
+	// byScope holds the first slot of each list.
+	byScope     map[slotList]slotIndex
 	lastSampled int
 }
 
 func newKeyTable() keyTable {
-	return keyTable{slots: make([]slot, 1), byScope: map[volume.InodeID]slotIndex{}}
+	return keyTable{slots: make([]slot, 1), byScope: map[slotList]slotIndex{}}
 }
 
 func (table *keyTable) getHolders(key volume.Key) []holderID {
@@ -45,14 +51,34 @@ func (table *keyTable) addHolder(key volume.Key, scope volume.InodeID, holder ho
 	index := table.byKey.FindOrAdd(key)
 	if *index == 0 {
 		*index = table.allocateSlot()
-		added := &table.slots[*index]
-		added.key, added.scope, added.next, table.byScope[scope] = key, scope, table.byScope[scope], *index
-		if added.next != 0 {
-			table.slots[added.next].previous = *index
-		}
+		table.slots[*index].key = key
+		table.linkSlot(*index, slotList{scope: scope})
 	}
 	table.slots[*index].holders = append(table.slots[*index].holders, holder)
 	return *index
+}
+
+func (table *keyTable) linkSlot(index slotIndex, list slotList) {
+	entry := &table.slots[index]
+	entry.list, entry.previous, entry.next, table.byScope[list] = list, 0, table.byScope[list], index
+	if entry.next != 0 {
+		table.slots[entry.next].previous = index
+	}
+}
+
+func (table *keyTable) unlinkSlot(index slotIndex) {
+	entry := &table.slots[index]
+	if entry.next != 0 {
+		table.slots[entry.next].previous = entry.previous
+	}
+	switch {
+	case entry.previous != 0:
+		table.slots[entry.previous].next = entry.next
+	case entry.next != 0:
+		table.byScope[entry.list] = entry.next
+	default:
+		delete(table.byScope, entry.list)
+	}
 }
 
 func (table *keyTable) allocateSlot() (index slotIndex) {
@@ -72,17 +98,7 @@ func (table *keyTable) removeHolder(index slotIndex, holder holderID) {
 		return
 	}
 	table.byKey.Delete(entry.key)
-	if entry.next != 0 {
-		table.slots[entry.next].previous = entry.previous
-	}
-	switch {
-	case entry.previous != 0:
-		table.slots[entry.previous].next = entry.next
-	case entry.next != 0:
-		table.byScope[entry.scope] = entry.next
-	default:
-		delete(table.byScope, entry.scope)
-	}
+	table.unlinkSlot(index)
 	// Most keys have few holders, so the slot's next key can use the same array.
 	const maxReusedHolderCount = 4
 	if cap(entry.holders) > maxReusedHolderCount {

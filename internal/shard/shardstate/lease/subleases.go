@@ -130,7 +130,7 @@ func (table *Subleases) SetReleasedValue(key volume.Key, value uint64) {
 // GetReleasedValue returns the value that SetReleasedValue remembered, or 0, and the scope of key.
 func (table *Subleases) GetReleasedValue(key volume.Key) (value uint64, scope volume.InodeID) {
 	entry := &table.keys.slots[table.keys.byKey.Get(key)]
-	return entry.releasedValue, entry.scope
+	return entry.releasedValue, entry.list.scope
 }
 
 // Connect adds a new holder.
@@ -191,28 +191,6 @@ func (table *Subleases) Reset() {
 	for _, holder := range sortHolders(slices.Collect(maps.Values(table.holders))) {
 		table.reset(holder)
 	}
-}
-
-// FindKeys returns the subleased keys that satisfy isMatch, in the scopes that satisfy isScopeMatch.
-func (table *Subleases) FindKeys(isScopeMatch func(volume.InodeID) bool, isMatch func(volume.Key) bool) []volume.Key {
-	var keys []volume.Key
-	for scope := range table.keys.byScope {
-		if isScopeMatch(scope) {
-			keys = append(keys, table.FindKeysInScope(scope, isMatch)...)
-		}
-	}
-	return sortKeys(keys)
-}
-
-// FindKeysInScope returns the subleased keys of scope that satisfy isMatch.
-func (table *Subleases) FindKeysInScope(scope volume.InodeID, isMatch func(volume.Key) bool) []volume.Key {
-	var keys []volume.Key
-	for index := table.keys.byScope[scope]; index != 0; index = table.keys.slots[index].next {
-		if key := table.keys.slots[index].key; isMatch(key) {
-			keys = append(keys, key)
-		}
-	}
-	return sortKeys(keys)
 }
 
 // evict recalls the older half of a sample, so that a long listing keeps the subleases that it is about to use.

@@ -154,7 +154,13 @@ func (model *subleaseModel) requireEqualState() {
 		}
 	}
 	require.Equal(model.t, count, model.table.Count())
-	require.ElementsMatch(model.t, slices.Collect(maps.Keys(keysInScope)), model.table.FindKeysInScope(1, func(volume.Key) bool { return true }))
+	search := lease.KeySearch{
+		IsMatch:          func(volume.Key) bool { return true },
+		HasOwnLease:      func(key volume.Key) bool { return key.Name == fmt.Sprint(model.index%8) },
+		MayMatchOwnLease: func(volume.InodeID) bool { return true },
+	}
+	require.ElementsMatch(model.t, slices.Collect(maps.Keys(keysInScope)), model.table.FindKeysInScope(1, search))
+	require.ElementsMatch(model.t, slices.Collect(maps.Keys(keysInScope)), model.table.FindKeys(func(scope volume.InodeID) bool { return scope == 1 }, search))
 
 	var blockedIndexes []uint64
 	exempt := model.clients[len(model.clients)-1]
@@ -191,6 +197,40 @@ func TestSubleasesMatchModel(t *testing.T) {
 		require.Zero(t, model.table.Count(), "seed %d", seed)
 		require.Empty(t, model.table.GetBlockedIndexes(), "seed %d", seed)
 	}
+}
+
+func TestSearchVisitsKeyWithOwnLeaseOnce(t *testing.T) {
+	const keyCount, directory = 1000, 1
+	table := lease.NewSubleases()
+	client := connectClient(table, 1)
+	client.renewLease(startTime.Add(volume.LeaseTerm), startTime)
+	ownLeases, covered := map[volume.Key]bool{}, volume.NameKey(directory, "covered")
+	for number := range keyCount {
+		ownLeases[volume.NameKey(directory, fmt.Sprint(number))] = true
+	}
+	// The lease of a listing can end without a change of its key.
+	listing := volume.ListingKey(directory)
+	ownLeases[listing] = true
+	for _, key := range append(slices.Collect(maps.Keys(ownLeases)), covered) {
+		table.Grant(client.holder, key, directory, startTime)
+	}
+	visitCount := 0
+	search := lease.KeySearch{
+		IsMatch:          func(volume.Key) bool { return true },
+		HasOwnLease:      func(key volume.Key) bool { visitCount++; return ownLeases[key] },
+		MayMatchOwnLease: func(volume.InodeID) bool { return false },
+	}
+	for _, expectedCount := range []int{keyCount + 1, 1} {
+		visitCount = 0
+		require.ElementsMatch(t, []volume.Key{listing, covered}, table.FindKeysInScope(directory, search))
+		require.Equal(t, expectedCount, visitCount)
+	}
+
+	revoked := volume.NameKey(directory, "7")
+	delete(ownLeases, revoked)
+	table.Recall([]volume.Key{revoked}, lease.Cause{Index: 1}, startTime)
+	table.Grant(client.holder, revoked, directory, startTime)
+	require.ElementsMatch(t, []volume.Key{listing, covered, revoked}, table.FindKeysInScope(directory, search))
 }
 
 func TestSubleasesOfOneClientAreBounded(t *testing.T) {

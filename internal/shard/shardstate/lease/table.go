@@ -78,6 +78,7 @@ func (table *Table) GrantWithLimit(store kv.Writer, key volume.Key, region volum
 }
 
 // Revoke ends the leases that regions have on key, and returns the regions that had one.
+// For a name or an inode, the entry must list key among its changes: KeySearch relies on that recall.
 func (table *Table) Revoke(store kv.Writer, key volume.Key, regions volume.RegionSet) volume.RegionSet {
 	holders := table.Get(key)
 	if holders&regions != 0 {
