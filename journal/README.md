@@ -476,6 +476,7 @@ Bugs:
 - [The tail at a load that one machine holds](tail-latency.md)
 - [One client's writes stalled every shard](overload.md)
 - [Work in progress goes first](work-in-progress-first.md)
+- [Blocked operations bypassed admission](bug-blocked-operations-bypass-admission.md)
 - [Where a node's CPU time goes, per request](request-cost.md)
 - [Fewer entries, and less work for each](entry-cost.md)
 - [The cost of the log and the mesh](message-cost.md)

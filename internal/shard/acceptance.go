@@ -28,7 +28,7 @@ func (replica *Replica) tryAcceptance(current *call, name volume.Key, right *nam
 		!right.isFound || current.isOrdered || operation.Predecessor != 0:
 		return false
 	case !right.Covers(replica.Region, lease.ModeExclusive):
-		replica.reclaimNameRight(right.chain, now)
+		replica.reclaimNameRight(current.attachment, right.chain, now)
 		return false
 	case !replica.isServing() || now.Sub(replica.proposals.progressTime) > maxAcceptanceLag,
 		slices.ContainsFunc(right.condition, func(requirement lease.Requirement) bool { return !replica.isTransferApplied(requirement) }),
@@ -70,14 +70,14 @@ func (replica *Replica) isTransferApplied(requirement lease.Requirement) bool {
 }
 
 // reclaimNameRight makes the right of an owned directory exclusive again, unless another region has used it within reclaimDelay.
-func (replica *Replica) reclaimNameRight(chain shardstate.Chain, now time.Time) {
+func (replica *Replica) reclaimNameRight(creator *Attachment, chain shardstate.Chain, now time.Time) {
 	directory := chain[0]
 	if replica.state.IsShared(chain) || replica.state.GetOwner(chain) != replica.Region ||
 		now.Before(replica.rights.reclaimTimes[directory]) {
 		return
 	}
 	replica.rights.reclaimTimes[directory] = now.Add(reclaimDelay)
-	replica.acquireRight(rightRequest{directory, lease.ModeExclusive}, func(bool, time.Time) {}, now)
+	replica.acquireRight(creator, rightRequest{directory, lease.ModeExclusive}, func(bool, time.Time) {}, now)
 }
 
 // observeForeignNames defers the reclaim of the rights that another region's entry acquires, or uses to add a name.

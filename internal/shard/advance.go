@@ -84,7 +84,7 @@ func (replica *Replica) Advance(now time.Time) {
 	}
 	if due&triggerApply != 0 {
 		replica.resumeReads(due&triggerTick != 0, now)
-		replica.retryBlockedOperations(now)
+		replica.retryBlockedOperations(due&triggerTick != 0, now)
 		replica.admitWaiting(now)
 	}
 	if due&triggerTick != 0 {

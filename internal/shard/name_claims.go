@@ -82,7 +82,7 @@ func (replica *Replica) requireNameRight(current *call, right *nameRight, now ti
 		replica.parkForNameRight(current)
 	case !right.isFound || !right.Covers(replica.Region, request.mode):
 		replica.endClaim(current)
-		replica.acquireRight(request, func(isOrdered bool, now time.Time) {
+		replica.acquireRight(current.attachment, request, func(isOrdered bool, now time.Time) {
 			current.isOrdered = current.isOrdered || isOrdered
 			replica.queueOperation(current, now)
 		}, now)
@@ -104,11 +104,7 @@ func (replica *Replica) parkForNameRight(current *call) {
 func (replica *Replica) parkBehindConflicts(current *call, keys []volume.Key) bool {
 	for _, key := range keys {
 		if accepted := replica.claims.findAcceptedCreate(key, replica.claims.lastNumber); accepted != nil {
-			accepted.waiters = append(accepted.waiters, func(now time.Time) {
-				if !replica.dropIfAbandoned(current) {
-					replica.proposeOperation(current, now)
-				}
-			})
+			accepted.waiters = append(accepted.waiters, func(now time.Time) { replica.retryOperation(current, now) })
 			return true
 		}
 	}

@@ -46,13 +46,18 @@ func (queue *Queue[T]) Push(flow *Flow[T], value T, size, work int) bool {
 	if !queue.load.IsBelow(queue.limit) && !flow.load.IsBelow(reservedLoad) {
 		return false
 	}
+	queue.PushUnbounded(flow, value, size, work)
+	return true
+}
+
+// PushUnbounded is Push for an item that must not be refused. The caller bounds the number of those.
+func (queue *Queue[T]) PushUnbounded(flow *Flow[T], value T, size, work int) {
 	if len(flow.items) == 0 {
 		queue.turns = append(queue.turns, flow)
 	}
 	flow.items = append(flow.items, item[T]{value, size, work})
 	flow.load.Add(1, size)
 	queue.load.Add(1, size)
-	return true
 }
 
 // Pop removes the oldest item of the next flow that has enough credit for it.

@@ -159,6 +159,14 @@ func (state *State) MayApply(session volume.SessionID, sequence uint64) bool {
 	return !state.IsFenced(session) && (stored == nil || sequence >= stored.lowWatermark && stored.find(sequence) == nil)
 }
 
+// GetResult returns the stored result of the operation of session with this sequence, or nil. The caller must not modify it.
+func (state *State) GetResult(session volume.SessionID, sequence uint64) *metapb.OperationResult {
+	if stored := state.sessions[session]; stored != nil {
+		return stored.find(sequence)
+	}
+	return nil
+}
+
 func (state *State) deleteSessionResults(store kv.Writer, session volume.SessionID) {
 	stored := state.sessions.getResults(session)
 	stored.deleteOldest(len(stored.results))

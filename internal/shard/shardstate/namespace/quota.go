@@ -90,7 +90,22 @@ func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errn
 	if row == nil {
 		return 0
 	}
-	var byteErrno, inodeErrno syscall.Errno
+	byteErrno, inodeErrno := m.checkGrowth(row, added)
+	if byteErrno == 0 && inodeErrno == 0 {
+		return 0
+	}
+	row = m.editTenantRow(added.label, row)
+	row.ByteDemand, row.InodeDemand = getDemands(row, added, byteErrno, inodeErrno)
+	m.saveTenantRow(row)
+	if byteErrno == syscall.EDQUOT || inodeErrno == syscall.EDQUOT {
+		return syscall.EDQUOT
+	}
+	m.isAwaitingCeiling = true
+	return errBlocked
+}
+
+// checkGrowth returns 0, errBlocked or EDQUOT for each limit of row. It changes nothing.
+func (m *mutation) checkGrowth(row *metapb.TenantRow, added growth) (byteErrno, inodeErrno syscall.Errno) {
 	if !added.isAccepted {
 		byteErrno = m.checkShare(row, row.Settings.Bytes, row.ByteCount, added.byteCount)
 		inodeErrno = m.checkShare(row, row.Settings.Inodes, row.InodeCount, added.inodeCount)
@@ -102,23 +117,20 @@ func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errn
 		// Each intent may create an inode, and its resolution cannot wait.
 		inodeErrno = checkOverdraft(row.Settings.Inodes, row.InodeCount+m.usage.QueueLengths[metapb.Queue_QUEUE_INTENTS]+1, maxInodeOverdraft)
 	}
-	if byteErrno == 0 && inodeErrno == 0 {
-		return 0
-	}
-	// A refusal is a demand too, since the maximum may be outdated. The smallest demand is the likeliest to fit.
-	row = m.editTenantRow(added.label, row)
-	if byteErrno != 0 && (row.ByteDemand == 0 || added.byteCount < row.ByteDemand) {
-		row.ByteDemand = added.byteCount
+	return byteErrno, inodeErrno
+}
+
+// getDemands returns the demands of row after checkGrowth has returned these errnos.
+// A refusal is a demand too, since the maximum may be outdated. The smallest demand is the likeliest to fit.
+func getDemands(row *metapb.TenantRow, added growth, byteErrno, inodeErrno syscall.Errno) (byteDemand, inodeDemand uint64) {
+	byteDemand, inodeDemand = row.ByteDemand, row.InodeDemand
+	if byteErrno != 0 && (byteDemand == 0 || added.byteCount < byteDemand) {
+		byteDemand = added.byteCount
 	}
 	if inodeErrno != 0 {
-		row.InodeDemand = 1
+		inodeDemand = 1
 	}
-	m.saveTenantRow(row)
-	if byteErrno == syscall.EDQUOT || inodeErrno == syscall.EDQUOT {
-		return syscall.EDQUOT
-	}
-	m.isAwaitingCeiling = true
-	return errBlocked
+	return byteDemand, inodeDemand
 }
 
 // checkShare checks the growth of usage by added against share, which is one of row's and may be nil.

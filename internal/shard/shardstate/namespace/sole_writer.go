@@ -41,10 +41,10 @@ func (m *mutation) updateSoleWriter(file *inodeRecord, update *metapb.WriterUpda
 	return 0
 }
 
-// GetSoleWriterToken returns the token of the lease of the sole writer of inode, or 0.
-func GetSoleWriterToken(store kv.Reader, inode volume.InodeID) uint64 {
+// GetSoleWriter returns the session and the lease token of the sole writer of inode, or nil.
+func GetSoleWriter(store kv.Reader, inode volume.InodeID) *metapb.LastWrite {
 	if file := readInode(store, inode); file != nil {
-		return file.SoleWriter.GetToken()
+		return file.SoleWriter
 	}
-	return 0
+	return nil
 }

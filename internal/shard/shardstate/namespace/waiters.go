@@ -190,6 +190,11 @@ func IsWaiterWrite(store kv.Reader, key, value []byte) bool {
 	return proto.Equal(current, next)
 }
 
+// IsWaiterRefreshDue reports whether waiter has reached half of maxWaiterAge, so that its operation must be proposed again to keep its position.
+func IsWaiterRefreshDue(usage *metapb.Usage, waiter *metapb.Waiter) bool {
+	return usage.WaiterClock-waiter.Clock >= maxWaiterAge/2
+}
+
 // IsStillBlocked reports whether the next attempt of the session's waiter would be blocked by the claims of its last one.
 func IsStillBlocked(store kv.Reader, usage *metapb.Usage, session volume.SessionID, waiter *metapb.Waiter) bool {
 	checker := claimChecker{store: store, usage: usage, session: session, waiter: waiter, class: waiter.Class}
