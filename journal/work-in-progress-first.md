@@ -15,3 +15,17 @@ runs. No order is lost: a lookup is concurrent with every other unanswered call 
 **Not chosen.** A limit on the age of a queued call would only shed it, and its client would send it again. Strict priority would starve lookups behind clients whose names are cached.
 
 **Test.** `TestQueuedLookupsYieldToOtherCallsWithoutStarving`.
+
+## Late confirmations
+
+**Problem.** A client confirms an upload before its Write is answered if that takes 5 ms longer than the chunks. It chains that confirmation to the Write, and a chained one could not travel
+in another request's entry. So in a backlog nearly every upload cost one more entry, up to 1,900 per second.
+
+**Decision.** The replica keeps a chained confirmation until the Write has applied there. Apply takes only the errno and the inode from a predecessor, so the confirmation is then
+an ordinary one, and shares an entry. Readers in all regions still learn at once that the upload is irrevocable. This needs no new client.
+
+**Not chosen.** A delay of 500 ms in the client gave 1.73 entries per request instead of 1.87. It only moves the threshold, and makes readers wait.
+
+**Cost.** If the Write has not applied when its confirmation arrives, another client's change of that file can wait one commit longer.
+
+**Test.** `TestConfirmationOfADelayedWriteNeedsNoEntryOfItsOwn`: 20 delayed uploads add 1 entry, not 20.

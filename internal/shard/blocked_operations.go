@@ -173,7 +173,11 @@ func (replica *Replica) resumeSuccessors(predecessor operationID, now time.Time)
 }
 
 func (replica *Replica) resumeBlockedOperation(blocked *blockedOperation, now time.Time) {
-	if blocked.isResumed = true; !replica.dropIfAbandoned(blocked.call) {
+	switch blocked.isResumed = true; {
+	case replica.dropIfAbandoned(blocked.call):
+	case blocked.cause == causePredecessor && getConfirmedUpload(blocked.call) != nil:
+		replica.startUploadConfirmation(blocked.call, now)
+	default:
 		replica.retryOperation(blocked.call, now)
 	}
 }

@@ -136,3 +136,46 @@ func TestCarriedConfirmationReportsItsOutcome(t *testing.T) {
 		require.Equal(t, metapb.Status_STATUS_FENCED, sim.awaitResponse(client.startRequest(late)).Status)
 	})
 }
+
+func TestConfirmationOfADelayedWriteNeedsNoEntryOfItsOwn(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		const uploadCount = 20
+		client := sim.connectClient(east)
+		var files []uint64
+		for index := range uploadCount {
+			files = append(files, client.createFile(root, fmt.Sprint(index)))
+		}
+		operationCount := sim.countEntries(isOperation)
+		sim.nodes[east].isApplyPaused = true
+		var confirmations []*call
+		for _, file := range files {
+			write := newAppend(file)
+			confirmation := newOperation(convertToUpload(write.GetOperation().GetNamespace().GetWrite(), uint64(client.session), client.lastSequence+1))
+			client.startRequest(write)
+			confirmation.GetOperation().Predecessor = client.lastSequence
+			confirmations = append(confirmations, client.startRequest(confirmation))
+		}
+		sim.advanceTime(4 * oneWayDelay)
+		sim.nodes[east].isApplyPaused = false
+		sim.awaitIndexes(confirmations)
+		require.Equal(t, operationCount+uploadCount, sim.countEntries(isOperation))
+		require.Equal(t, 1, sim.countEntries(hasOnlyConfirmations))
+		_, store := sim.loadState()
+		for _, file := range files {
+			require.False(t, namespace.IsBlocked(store, volume.InodeKey(volume.InodeID(file))))
+		}
+	})
+}
+
+func TestConfirmationFailsWithItsWrite(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		client := sim.connectClient(east)
+		write := newAppend(client.makeDirectory(root, "directory"))
+		confirmation := newOperation(convertToUpload(write.GetOperation().GetNamespace().GetWrite(), uint64(client.session), client.lastSequence+1))
+		written := client.startRequest(write)
+		confirmation.GetOperation().Predecessor = client.lastSequence
+		errno := sim.awaitResponse(client.startRequest(confirmation)).Result.Namespace.Errno
+		require.NotZero(t, errno)
+		require.Equal(t, sim.awaitResponse(written).Result.Namespace.Errno, errno)
+	})
+}
