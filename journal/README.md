@@ -476,6 +476,7 @@ Bugs:
 - [The tail at a load that one machine holds](tail-latency.md)
 - [One client's writes stalled every shard](overload.md)
 - [Work in progress goes first](work-in-progress-first.md)
+- [A tenant's entry refused the confirmations that it carried](bug-tenant-entry-refuses-confirmations.md)
 - [Blocked operations bypassed admission](bug-blocked-operations-bypass-admission.md)
 - [Where a node's CPU time goes, per request](request-cost.md)
 - [Fewer entries, and less work for each](entry-cost.md)

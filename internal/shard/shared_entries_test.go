@@ -179,3 +179,26 @@ func TestConfirmationFailsWithItsWrite(t *testing.T) {
 		require.Equal(t, sim.awaitResponse(written).Result.Namespace.Errno, errno)
 	})
 }
+
+func TestEntryOfATenantCarriesNoForeignConfirmation(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		const tenant = 7
+		uploader, confined := sim.connectClient(east), sim.connectClient(east)
+		directory := uploader.makeDirectory(root, "tenant")
+		for sequence, command := range []*metapb.TenantCommand{
+			{Settings: []*metapb.TenantSettings{{Id: tenant, Root: directory}}, Steps: []*metapb.AssignmentStep{{Tenant: tenant, Inodes: []uint64{directory}}}},
+			{Settings: []*metapb.TenantSettings{{Id: tenant, Root: directory, IsActive: true}}},
+		} {
+			command.Fence = &metapb.TenantFence{Epoch: 1, Sequence: uint64(sequence)}
+			sim.executeCommand(&metapb.Command{Kind: &metapb.Command_Tenant{Tenant: command}})
+		}
+		confined.tenant = tenant
+		confined.attachTo(east)
+		tenantFile := confined.createFile(directory, "a")
+		_, confirmation := uploader.upload("uploaded")
+		confined.keepBusy(tenantFile)
+		confirmed := uploader.startRequest(confirmation)
+		confined.startAppends(tenantFile, 1)
+		require.Zero(t, sim.awaitResponse(confirmed).Result.Namespace.Errno)
+	})
+}
