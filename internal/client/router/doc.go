@@ -5,6 +5,9 @@
 // order, until they are answered or the session ends, and never under another
 // session. A Router replaces a session that has ended with a new one.
 //
+// A shard stores the results from a session's oldest unfinished operation on. After
+// 64,512 of them, further operations wait in the client until that one finishes.
+//
 // # Choice of a replica
 //
 // A client keeps one stream per node that it uses, with a heartbeat every second, or every 400 ms while a request is overdue or a

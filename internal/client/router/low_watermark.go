@@ -3,7 +3,12 @@ package router
 import (
 	"cmp"
 	"slices"
+
+	"github.com/kivane/kivo/internal/volume"
 )
+
+// maxSentCount bounds the sent operations from the low watermark on. The rest of the shard's table is for the exception in trySend.
+const maxSentCount = volume.MaxResultCount - 1024
 
 // lowWatermarkTracker computes the low watermark of one shard: the lowest sequence whose
 // stored result an unfinished or future operation may still need. A future
@@ -11,6 +16,8 @@ import (
 type lowWatermarkTracker struct {
 	// entries is in sequence order, and its first element is referenced.
 	entries []lowWatermarkEntry
+	// sentCount counts the entries for which trySend has succeeded.
+	sentCount int
 }
 
 type lowWatermarkEntry struct {
@@ -44,13 +51,30 @@ func (tracker *lowWatermarkTracker) addOperation(sequence, predecessor uint64) (
 	return tracker.entries[0].sequence, true
 }
 
-func (tracker *lowWatermarkTracker) finishOperation(sequence uint64) {
+// trySend precedes the first transmission of an operation. It fails while the shard might be unable to store the result.
+// The shard keeps only results of sent operations from the highest low watermark that it has applied, so its table never fills.
+//
+// The successor of a finished first entry is exempt, because the low watermark waits for it. That entry then leaves the table.
+func (tracker *lowWatermarkTracker) trySend(predecessor uint64) (lowWatermark uint64, isAllowed bool) {
+	first := tracker.entries[0]
+	if tracker.sentCount >= maxSentCount && (!first.isFinished || predecessor != first.sequence) {
+		return 0, false
+	}
+	tracker.sentCount++
+	return first.sequence, true
+}
+
+// finishOperation takes a sent operation. It reports whether a trySend that has failed may now succeed.
+func (tracker *lowWatermarkTracker) finishOperation(sequence uint64) (isRetryDue bool) {
 	entry := tracker.findEntry(sequence)
 	entry.isFinished = true
 	if entry.predecessor != 0 {
 		tracker.findEntry(entry.predecessor).successorCount--
 	}
+	isRetryDue = tracker.sentCount >= maxSentCount && tracker.entries[0].isFinished
 	for len(tracker.entries) > 0 && tracker.entries[0].isFinished && tracker.entries[0].successorCount == 0 {
 		tracker.entries = tracker.entries[1:]
+		tracker.sentCount--
 	}
+	return isRetryDue
 }

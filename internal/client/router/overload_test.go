@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -168,5 +169,46 @@ func TestExcessCallsWaitInsteadOfFailing(t *testing.T) {
 		for range MaxPendingRequestCount + 1 {
 			assert.ErrorIs(t, <-results, context.DeadlineExceeded)
 		}
+	})
+}
+
+func TestOperationsWaitInTheClientWhileTheResultTableIsFull(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const excessCount, batchSize = 100, 4096
+		session, node := f.router.Session(), f.nodes[0]
+		var answerCount atomic.Int64
+		submitOperations := func(count int) {
+			for index := range count {
+				_, err := session.Submit(0, &metapb.Operation{}, func(Reply) { answerCount.Add(1) })
+				require.NoError(t, err)
+				if index%batchSize == 0 {
+					synctest.Wait()
+				}
+			}
+			synctest.Wait()
+		}
+		f.read()
+		f.locked(func() { node.holdsResponses = true })
+		submitOperations(1)
+		delayedID := session.mu.lastRequestID
+		f.locked(func() { node.holdsResponses = false })
+		submitOperations(maxSentCount - 1 + excessCount)
+		// The low watermark cannot pass the delayed operation before this one, which is last, has finished.
+		_, err := session.Submit(0, &metapb.Operation{Predecessor: 1}, func(Reply) { answerCount.Add(1) })
+		require.NoError(t, err)
+		synctest.Wait()
+		require.EqualValues(t, maxSentCount-1, answerCount.Load())
+
+		f.locked(func() {
+			node.prefix = []*metapb.ServerMessage{{Kind: &metapb.ServerMessage_Response{Response: &metapb.Response{Id: delayedID}}}}
+		})
+		f.read()
+		synctest.Wait()
+		require.EqualValues(t, maxSentCount+excessCount+1, answerCount.Load())
+		f.locked(func() {
+			for _, operation := range node.operations[maxSentCount:] {
+				require.EqualValues(t, maxSentCount+1, operation.LowWatermark)
+			}
+		})
 	})
 }

@@ -29,7 +29,7 @@ type Reply struct {
 }
 
 type request struct {
-	// message is immutable, because several streams may encode it at once.
+	// message is immutable once it was sent, because several streams may encode it at once.
 	message   *metapb.Request
 	callback  func(Reply)
 	route     *route
@@ -181,10 +181,17 @@ func (session *Session) addRequest(request *request) error {
 	return nil
 }
 
+// transmitLocked leaves an operation unsent while the shard could not store its result.
 func (session *Session) transmitLocked(request *request) {
 	if request.wasSent {
 		session.router.metrics.resends.Inc()
 		request.prepareResend()
+	} else if operation := request.message.GetOperation(); operation != nil {
+		lowWatermark, isAllowed := request.route.lowWatermarks.trySend(operation.Predecessor)
+		if !isAllowed {
+			return
+		}
+		operation.LowWatermark = lowWatermark
 	}
 	request.isInFlight, request.wasSent = true, true
 	request.route.stream.enqueueRequestLocked(session.attachPositionLocked(request))
@@ -228,7 +235,10 @@ func (session *Session) handleResponse(stream *stream, response *metapb.Response
 	request.callback(reply)
 	if operation := request.message.GetOperation(); operation != nil {
 		session.mu.Lock()
-		request.route.lowWatermarks.finishOperation(operation.GetSequence())
+		route := request.route
+		if route.lowWatermarks.finishOperation(operation.GetSequence()) && route.stream != nil && !route.hasRefusedRequests && !session.mu.isStopping {
+			session.transmitWaitingLocked(route)
+		}
 		session.mu.Unlock()
 	}
 }

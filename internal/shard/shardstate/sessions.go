@@ -11,9 +11,6 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// maxResultCount bounds the stored results of one session. Further operations are blocked until its low watermark rises.
-const maxResultCount = 64 << 10
-
 // sessionResults is what makes one session's operations run exactly once.
 type sessionResults struct {
 	session      volume.SessionID
