@@ -29,3 +29,13 @@ an ordinary one, and shares an entry. Readers in all regions still learn at once
 **Cost.** If the Write has not applied when its confirmation arrives, another client's change of that file can wait one commit longer.
 
 **Test.** `TestConfirmationOfADelayedWriteNeedsNoEntryOfItsOwn`: 20 delayed uploads add 1 entry, not 20.
+
+## Resends
+
+**Problem.** On 34 machines, a replica that was behind refused up to 4,200 requests per second. Each client sent all its refused requests again within 1.6 s, so that work grew with the backlog.
+
+**Decision.** A resend holds the oldest 32 requests, plus one for each answer since the last. If none of them is refused, the next tick sends four times as many. New operations wait behind the rest.
+
+**Cost.** After a refusal without any answer, 5,000 waiting requests take four ticks of 200 ms instead of one.
+
+**Test.** `TestResendsDoNotGrowWithTheBacklog`.

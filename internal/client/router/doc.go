@@ -11,7 +11,8 @@
 // # Choice of a replica
 //
 // A client keeps one stream per node that it uses, with a heartbeat every second, or every 400 ms while a request is overdue or a
-// lease is short. A slow answer causes no resend, and a refused request is resent after a random delay that grows to 1.6 s. A shard
+// lease is short. A slow answer causes no resend, and a refused request is resent after a random delay that grows to 1.6 s. Such a
+// resend holds 32 requests, and more as far as the replica has answered or kept the previous ones. A shard
 // moves only to a replica that the client has seen healthy. A move resends the unanswered requests in order, and voids the shard's
 // cached facts.
 //

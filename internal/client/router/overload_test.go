@@ -1,7 +1,9 @@
 package router
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -209,6 +211,29 @@ func TestOperationsWaitInTheClientWhileTheResultTableIsFull(t *testing.T) {
 			for _, operation := range node.operations[maxSentCount:] {
 				require.EqualValues(t, maxSentCount+1, operation.LowWatermark)
 			}
+		})
+	})
+}
+
+func TestResendsDoNotGrowWithTheBacklog(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const operationCount, refusalDuration = 5000, 10 * time.Second
+		f.read()
+		f.setFault(faultRefusing, 0)
+		var answerCount atomic.Int64
+		for range operationCount {
+			_, err := f.router.Session().Submit(0, &metapb.Operation{}, func(Reply) { answerCount.Add(1) })
+			require.NoError(t, err)
+		}
+		time.Sleep(refusalDuration)
+		require.LessOrEqual(t, testutil.ToFloat64(f.router.metrics.resends), float64(minResendBatchCount*int(refusalDuration/tickInterval)))
+
+		f.setFault(faultNone, 0)
+		time.Sleep((1<<maxResendExponent + 5) * tickInterval)
+		synctest.Wait()
+		require.EqualValues(t, operationCount, answerCount.Load())
+		f.locked(func() {
+			require.True(t, slices.IsSortedFunc(f.nodes[0].operations, func(left, right *metapb.Operation) int { return cmp.Compare(left.Sequence, right.Sequence) }))
 		})
 	})
 }

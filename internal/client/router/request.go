@@ -264,6 +264,7 @@ func (session *Session) matchResponseLocked(stream *stream, response *metapb.Res
 		return nil, Reply{}
 	}
 	session.removeRequestLocked(request)
+	route.answerCount++
 	if response.GetStatus() != metapb.Status_STATUS_OK {
 		return request, Reply{Err: fmt.Errorf("%w: %s", ErrInvalidRequest, response.GetMessage())}
 	}
