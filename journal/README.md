@@ -478,6 +478,7 @@ Bugs:
 - [Work in progress goes first](work-in-progress-first.md)
 - [A tenant's entry refused the confirmations that it carried](bug-tenant-entry-refuses-confirmations.md)
 - [Blocked operations bypassed admission](bug-blocked-operations-bypass-admission.md)
+- [One delayed call hung a very busy client](bug-full-result-table.md)
 - [Where a node's CPU time goes, per request](request-cost.md)
 - [Fewer entries, and less work for each](entry-cost.md)
 - [The cost of the log and the mesh](message-cost.md)
