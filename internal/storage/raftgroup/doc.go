@@ -25,8 +25,8 @@
 //   - The hub's replica has been connected, fast and caught up for 3 s: It gets the leadership.
 //   - The link between the leader and a follower or learner is down: A replica that reaches more of them directly gets the leadership
 //     after 0.75 s, or 3 s during the first 10 s of a term.
-//   - The leader has not applied a committed entry for 2 s, as with a hung disk: It transfers the leadership to a follower that is
-//     caught up.
+//   - The leader has applied nothing for 2 s although entries are committed, as with a hung disk, or is 15 s behind, or 2 s and
+//     16 MiB: It transfers the leadership to a follower that is caught up. A shorter backlog moves nothing.
 //   - An access to metadata/ has hung for 2 s: The node transfers all its leaderships, and kivo status reports it. After 30 s more it
 //     counts as down.
 //   - The leader's node gets SIGTERM, or its replica is being replaced: It transfers the leadership first.

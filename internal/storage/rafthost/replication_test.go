@@ -322,3 +322,30 @@ func TestPowerLossBetweenSnapshotIngestionAndLogReset(t *testing.T) {
 		require.Zero(t, cluster.getMachine(europe, 0).suspendCount.Load(), "the ingested snapshot must be durable")
 	})
 }
+
+func TestLeaderKeepsItsLeadershipWhileItWorksOffABacklog(t *testing.T) {
+	for name, test := range map[string]struct {
+		entryCount    int
+		batchDuration time.Duration
+		isTransferred bool
+	}{
+		"5 s of backlog":  {20 * raftgroup.MaxApplyBatchCount, 250 * time.Millisecond, false},
+		"30 s of backlog": {20 * raftgroup.MaxApplyBatchCount, 1500 * time.Millisecond, true},
+		"no progress":     {1, 5 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+				leader, follower := cluster.getMachine(east, 0), cluster.getMachine(west, 0)
+				term := follower.group.GetRole().Term
+				leader.onApply.Store(new(func() { time.Sleep(test.batchDuration) }))
+				for sequence := range uint32(test.entryCount) {
+					require.NoError(t, follower.group.Propose(binary.BigEndian.AppendUint32(nil, sequence)))
+				}
+				time.Sleep(20 * time.Second)
+				leader.onApply.Store(nil)
+				require.Equal(t, test.isTransferred, follower.group.GetRole().Term != term)
+				cluster.verifyReplicas()
+			})
+		})
+	}
+}
