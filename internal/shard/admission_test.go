@@ -9,6 +9,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // startAppends starts count appends whose responses carry no facts for the checker to compare.
@@ -47,20 +48,34 @@ func TestBurstIsQueuedInOrderAndDelaysNoOtherClient(t *testing.T) {
 	})
 }
 
-func TestSlowReplicaKeepsItsLeaseUnderOverload(t *testing.T) {
+// overloadSlowReplicas offers 3,200 entries per second from region for 8 s, of which the slow replicas apply 1,000.
+func (sim *simulation) overloadSlowReplicas(region volume.Region, slowRegions ...volume.Region) (completedCount int) {
+	writer := sim.connectClient(region)
+	file := writer.createFile(root, "a")
+	for _, slowRegion := range slowRegions {
+		sim.update(func() { sim.nodes[slowRegion].maxBatchCount = 5 })
+	}
+	var calls []*call
+	for range 8 * time.Second / stepInterval {
+		calls = append(calls, writer.startAppends(file, 16)...)
+		sim.runStep()
+	}
+	return len(slices.DeleteFunc(calls, func(current *call) bool { return current.response.GetResult() == nil }))
+}
+
+func TestSlowReplicasKeepTheirLeasesUnderOverload(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
-		writer := sim.connectClient(west)
-		file := writer.createFile(root, "a")
-		// Europe applies 1,000 entries per second, and is offered 3,200.
-		sim.update(func() { sim.nodes[europe].maxBatchCount = 5 })
-		var calls []*call
-		for range 8 * time.Second / stepInterval {
-			calls = append(calls, writer.startAppends(file, 16)...)
-			sim.runStep()
-		}
-		completed := slices.DeleteFunc(calls, func(current *call) bool { return current.response.GetResult() == nil })
-		require.Greater(t, len(completed), 7000, "goodput holds")
+		require.Greater(t, sim.overloadSlowReplicas(west, east, europe), 7000, "goodput holds")
 		require.Zero(t, sim.countEntries(isExpiry))
+	})
+}
+
+func TestOnlySlowReplicaReleasesItsLeaseUnderOverload(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		require.Greater(t, sim.overloadSlowReplicas(west, europe), 20_000, "the shard is not bound by the slow replica")
+		require.Zero(t, sim.countEntries(func(entry *metapb.LogEntry) bool {
+			return isExpiry(entry) && (entry.Region != uint32(europe) || entry.GetExpire().Region != uint32(europe))
+		}), "a lease ran out")
 	})
 }
 

@@ -66,6 +66,7 @@ func (replica *Replica) Advance(now time.Time) {
 		replica.yieldDelegations(now)
 		replica.expirePeers(now)
 		replica.updateFailbackDeferral(now)
+		replica.detectSlowReplica(now)
 		replica.sendProposals(replica.proposals.resendLost(now)...)
 	}
 	if due&triggerRegionLease != 0 {

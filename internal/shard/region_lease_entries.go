@@ -27,7 +27,7 @@ func (replica *Replica) getService(now time.Time) service {
 
 // maintainRegionLease proposes the next step of this region's own lease.
 func (replica *Replica) maintainRegionLease(now time.Time) {
-	if !replica.role.ShouldServe() && replica.subleases.Count() > 0 {
+	if !replica.isUsable() && replica.subleases.Count() > 0 {
 		// The replica is about to lose its log or delays others, so it cannot wait for its subleases to run out.
 		replica.subleases.RecallAll(lease.Cause{}, now)
 	}

@@ -1415,8 +1415,10 @@ type Progress struct {
 	IrrevocableWrites *WriteList `protobuf:"bytes,15,opt,name=irrevocable_writes,json=irrevocableWrites,proto3" json:"irrevocable_writes,omitempty"`
 	// The elements of write_blocked_indexes that wait only for leases of files, in ascending order. Rights to add names do not wait for them.
 	LeaseBlockedIndexes []uint64 `protobuf:"varint,16,rep,packed,name=lease_blocked_indexes,json=leaseBlockedIndexes,proto3" json:"lease_blocked_indexes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The replica serves, keeps up with the log, and could take the clients of another region. Apply ignores it.
+	HasSpareCapacity bool `protobuf:"varint,17,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3" json:"has_spare_capacity,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1531,6 +1533,13 @@ func (x *Progress) GetLeaseBlockedIndexes() []uint64 {
 		return x.LeaseBlockedIndexes
 	}
 	return nil
+}
+
+func (x *Progress) GetHasSpareCapacity() bool {
+	if x != nil {
+		return x.HasSpareCapacity
+	}
+	return false
 }
 
 // WriteList identifies Writes by the elements of its two fields at each index.
@@ -2949,7 +2958,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12last_renewal_index\x18\x04 \x01(\x04R\x10lastRenewalIndex\x12!\n" +
 	"\facting_owner\x18\x05 \x01(\rR\vactingOwner\x122\n" +
-	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xe6\x03\n" +
+	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\x94\x04\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1e\n" +
@@ -2965,7 +2974,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x0fdefers_failback\x18\n" +
 	" \x01(\bR\x0edefersFailback\x12C\n" +
 	"\x12irrevocable_writes\x18\x0f \x01(\v2\x14.kivo.meta.WriteListR\x11irrevocableWrites\x122\n" +
-	"\x15lease_blocked_indexes\x18\x10 \x03(\x04R\x13leaseBlockedIndexesJ\x04\b\x0e\x10\x0f\"E\n" +
+	"\x15lease_blocked_indexes\x18\x10 \x03(\x04R\x13leaseBlockedIndexes\x12,\n" +
+	"\x12has_spare_capacity\x18\x11 \x01(\bR\x10hasSpareCapacityJ\x04\b\x0e\x10\x0f\"E\n" +
 	"\tWriteList\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xec\x01\n" +

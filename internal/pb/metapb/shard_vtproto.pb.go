@@ -536,6 +536,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.BarrierIndex = m.BarrierIndex
 	r.DefersFailback = m.DefersFailback
 	r.IrrevocableWrites = m.IrrevocableWrites.CloneVT()
+	r.HasSpareCapacity = m.HasSpareCapacity
 	if rhs := m.BlockedIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2400,6 +2401,18 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasSpareCapacity {
+		i--
+		if m.HasSpareCapacity {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.LeaseBlockedIndexes) > 0 {
 		var pksize2 int
@@ -4360,6 +4373,9 @@ func (m *Progress) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasSpareCapacity {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7989,6 +8005,26 @@ func (m *Progress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseBlockedIndexes", wireType)
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSpareCapacity", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSpareCapacity = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,5 +37,13 @@ func (meter *LagMeter) Observe(appliedIndex, peerIndex uint64, now time.Time) {
 // a replica that has stopped applying: it could not confirm a return, and its expiry ends its retentions.
 func (meter *LagMeter) GetLag() time.Duration { return min(meter.samples[0], meter.samples[1]) }
 
+// GetLatestLag returns the last measurement, or the one in progress if that is longer. It is 0 while the replica is not behind.
+func (meter *LagMeter) GetLatestLag() time.Duration {
+	if meter.targetIndex == 0 {
+		return 0
+	}
+	return max(meter.samples[1], meter.behindTime.Sub(meter.startTime))
+}
+
 // IsExcessive reports whether the replica should return all its retained leases.
 func (meter *LagMeter) IsExcessive() bool { return meter.GetLag() > maxLag }
