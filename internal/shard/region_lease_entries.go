@@ -93,10 +93,10 @@ func (replica *Replica) observeRegionLease(entry *appliedEntry) {
 	}
 	switch kind := entry.Kind.(type) {
 	case *metapb.LogEntry_Join:
-		replica.regionLease.observeRenewal(volume.Region(entry.Region), entry.now)
+		replica.regionLease.observeRenewal(volume.Region(entry.Region), entry.precedesStart, entry.now)
 		replica.progress.await(entry.index)
 	case *metapb.LogEntry_Renew:
-		replica.regionLease.observeRenewal(volume.Region(entry.Region), entry.now)
+		replica.regionLease.observeRenewal(volume.Region(entry.Region), entry.precedesStart, entry.now)
 		replica.progress.peers.merge(kind.Renew.Progress, entry.now)
 	case *metapb.LogEntry_Expire:
 		if volume.Region(kind.Expire.Region) == replica.Region {

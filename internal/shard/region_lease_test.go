@@ -80,6 +80,25 @@ func TestRestartedReplicaWaitsForLeasesOfItsPredecessor(t *testing.T) {
 	}
 }
 
+func TestLeasesRunOutWhileRestartedReplicasApplyTheirLogs(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		client := sim.connectClient(europe)
+		file := client.createFile(client.makeDirectory(root, "directory"), "a")
+		for _, member := range sim.nodes {
+			member.isApplyPaused = true
+		}
+		sim.advanceTime(2 * volume.LeaseRenewalInterval)
+		for region := range volume.AllRegions.All() {
+			sim.restartNode(region)
+		}
+		sim.advanceTime(volume.LeaseTerm + volume.LeaseMargin)
+		for _, member := range sim.nodes {
+			member.isApplyPaused = false
+		}
+		require.Less(t, client.execute(newAppend(file)).duration, time.Second)
+	})
+}
+
 func TestReleaseRegionLeaseEndsLeaseEarlyOnlyWithoutSubleases(t *testing.T) {
 	for name, hasSublease := range map[string]bool{"no sublease": false, "sublease": true} {
 		t.Run(name, func(t *testing.T) {

@@ -71,6 +71,8 @@ type node struct {
 	replica      *driver.Driver
 	store        *kv.Memory
 	appliedIndex uint64
+	// startIndex is the last index of the log when the replica started.
+	startIndex uint64
 	// isApplyPaused keeps the replica from learning of commits. isIsolated also drops all its messages.
 	isApplyPaused, isIsolated bool
 	// applyLag delays the entries that the replica applies.
@@ -125,6 +127,7 @@ func runSimulationInMode(t *testing.T, mode volume.RetentionMode, test func(t *t
 
 func (member *node) startReplica() {
 	sim := member.simulation
+	member.startIndex = uint64(len(sim.log)) + 1
 	member.replica = driver.New(member, shard.Environment{
 		Region: member.region, Logger: slog.New(slog.DiscardHandler), Metrics: shard.NewMetrics(prometheus.NewRegistry()),
 		GetNearestRegion: func(volume.Region) volume.Region { return east }, EntryVersion: volume.LatestClusterVersion,
@@ -193,6 +196,7 @@ func (member *node) applyCommitted() {
 			extents := sim.decodeRecord(record).GetOperation().GetNamespace().GetWrite().GetExtents()
 			member.idleTime = time.Now().Add(time.Duration(len(extents)) * member.extentDuration)
 		}
+		record.PrecedesStart = record.Index <= member.startIndex
 		if entries = append(entries, record.Entry); len(entries) == member.maxBatchCount {
 			break
 		}

@@ -135,7 +135,9 @@ func (applier *Applier) addEntry(entry *raftpb.Entry) {
 	if frame.kind == entryKindCall && frame.call.nonce == applier.handle.nonce {
 		applier.calls = append(applier.calls, batchedCall{frame.call.sequence, len(applier.entries)})
 	}
-	applier.entries = append(applier.entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: frame.data})
+	// One leader appended the entries of a term in order. An entry of another term may have replaced one in the initial log.
+	precedesStart := entry.GetTerm() == applier.handle.initialLastTerm && entry.GetIndex() <= applier.handle.initialLastIndex
+	applier.entries = append(applier.entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: frame.data, PrecedesStart: precedesStart})
 	applier.applied.Index, applier.applied.Term = entry.GetIndex(), entry.GetTerm()
 	if frame.kind == entryKindChecksum {
 		applier.isFlushDue = true
