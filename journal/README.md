@@ -498,6 +498,7 @@ Bugs:
 - [Measurements up to the first builds of version 4](benchmark-archive.md)
 - [What a node does beside its requests](node-cost.md)
 - [A busy replica writes no responses](busy-replica-writes.md)
+- [A slow replica holds nobody, and a backlog moves no leadership](slow-replica.md)
 - [Waiting reads and answers are indexed](indexed-waiters.md)
 - [The return of a directory skips keys with their own lease](search-of-covered-keys.md)
 - [Where a save's time goes](save-phases.md) (patches: [save-phases-variants](save-phases-variants.patch))

@@ -1,0 +1,43 @@
+# A slow replica holds nobody, and a backlog moves no leadership
+
+## Problem
+
+After a power loss of all nodes at the peak, one replica of the busiest shard stayed 5,000 entries behind for minutes and kept its region's mounts.
+The shard's leadership moved four times in 39 s without a fault.
+
+The runs below use the load of `scripts/hot-shard.sh`, with two more disturbances: all regions are killed for 2 s, or west's node is stopped for most of every 80 ms.
+They are single runs on a shared machine.
+
+## Causes and decisions
+
+**The shard ran at the speed of its slowest replica, by design.** Peers shrink their windows while a replica is 0.75 s behind, so that it keeps its lease.
+Its own window shrinks from 0.4 s. So its lag settles at about a second, where it neither expires nor gets a share for its own clients.
+With west running for 12% of the time, the shard completed 2,100 of 2,970 requests per second, and west's locked updates took 13 s.
+
+| Option | Verdict |
+|---|---|
+| Clients leave any slow replica | An overload would follow them, and the replica would still hold every write of what it leases. Not built. |
+| Peers stop waiting, and its lease expires | Each expiry stops the writes of its keys for 3 s, also when all replicas are saturated. Not built. |
+| The replica stops serving if both peers have spare capacity | Chosen. It reuses the drain of a replica with slow commits, so no rule of the leases changes. |
+
+A peer has spare capacity if it keeps up and its mutex is idle for a third of the time. Calls are about 40% of its work, so it can then take a second region's clients.
+
+Two first versions were wrong. The lower of the last two finished measurements of the lag let a replica return when it was 60,000 entries behind, because a measurement
+finishes only when its entry applies. And a replica that applied nothing stopped serving too, although it cannot release its lease.
+
+**A leader that was 2 s behind gave the leadership away, and got it back 3 s after it had caught up.** That happened once in two restarts of all regions, while the hub applied
+its log again. No commit waits for the leader's apply, and each change of leader resends every pending proposal. Now a leader that makes progress stays for 15 s.
+
+**After a restart, the wait for the old region leases began only after the replay,** because each replayed renewal restarted its timer. A renewal that was in the log
+before the start had been sent before it, so its timer now runs from the start. The expiry came 8.1 s after the start, and now comes after 5.0 s.
+
+## Tests
+
+`slow_replica_test.go`, `TestOnlySlowReplicaReleasesItsLeaseUnderOverload`, `TestSlowReplicasKeepTheirLeasesUnderOverload`,
+`TestLeaderKeepsItsLeadershipWhileItWorksOffABacklog` and `TestLeasesRunOutWhileRestartedReplicasApplyTheirLogs`.
+
+## Cost and what remains
+
+- While a replica does not serve, its region's clients pay a round trip to the nearest region, and its node is not ready.
+- A replica that is slow while a peer is saturated or down still slows the shard.
+- A restart applies up to 100,000 entries again, which took 4 s.
