@@ -31,9 +31,13 @@ its log again. No commit waits for the leader's apply, and each change of leader
 **After a restart, the wait for the old region leases began only after the replay,** because each replayed renewal restarted its timer. A renewal that was in the log
 before the start had been sent before it, so its timer now runs from the start. The expiry came 8.1 s after the start, and now comes after 5.0 s.
 
+**A replica's cost per entry grew with its own clients' backlog.** The expiry of a region lease freezes its delegated directories until each enrolled session has
+withdrawn, and requests for locks wait meanwhile. Every entry other than a change of the namespace repeated all of them, with two reads of the store each. After a restart of all regions
+that took 3.5 of the 14.8 s of the replicas' workers, and 1.8 s of 8 in west alone. The requests now wait by scope. That this also slowed the replica at the peak is inferred.
+
 ## Tests
 
-`slow_replica_test.go`, `TestOnlySlowReplicaReleasesItsLeaseUnderOverload`, `TestSlowReplicasKeepTheirLeasesUnderOverload`,
+`slow_replica_test.go`, `TestEntriesVisitNoLockRequestOfABlockedScope`, `TestOnlySlowReplicaReleasesItsLeaseUnderOverload`, `TestSlowReplicasKeepTheirLeasesUnderOverload`,
 `TestLeaderKeepsItsLeadershipWhileItWorksOffABacklog` and `TestLeasesRunOutWhileRestartedReplicasApplyTheirLogs`.
 
 ## Cost and what remains
