@@ -208,19 +208,21 @@ func (file *File) ReadDir(count int) (entries []fs.DirEntry, err error) {
 		}
 		return file.runLocked(func() error {
 			for count <= 0 || len(entries) < count {
-				page, err := file.listing.Read(file.ctx, uint64(file.position), false)
+				offset, err := file.listing.seekIndex(file.ctx, uint64(file.position), false)
+				if err != nil {
+					return err
+				}
+				page := file.listing.scan.page[offset:]
 				if len(page) == 0 {
-					if err == nil && count > 0 && len(entries) == 0 {
+					if count > 0 && len(entries) == 0 {
 						return io.EOF
 					}
-					return err
+					return nil
 				}
 				if count > 0 {
 					page = page[:min(len(page), count-len(entries))]
 				}
-				for _, entry := range page {
-					entries = append(entries, &directoryEntry{file.ctx, file.inodes, file.name, entry})
-				}
+				entries = (&entryOrigin{file.ctx, file.inodes, file.name}).appendEntries(entries, page)
 				file.position += int64(len(page))
 			}
 			return nil

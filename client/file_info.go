@@ -4,8 +4,11 @@ import (
 	"context"
 	"io/fs"
 	"path"
+	"slices"
 	"syscall"
 	"time"
+
+	"github.com/kivane/kivo/internal/client/metacache"
 )
 
 // specialModeBits pairs the bits of st_mode above the permissions with those of fs.FileMode.
@@ -65,12 +68,28 @@ func (info *fileInfo) IsDir() bool        { return info.attributes.IsDirectory()
 func (info *fileInfo) Sys() any           { return &info.attributes }
 func (info *fileInfo) String() string     { return fs.FormatFileInfo(info) }
 
-// directoryEntry implements fs.DirEntry. Info uses the context of the listing.
-type directoryEntry struct {
+// entryOrigin is the listing that has yielded a directoryEntry.
+type entryOrigin struct {
 	ctx           context.Context
 	inodes        *InodeClient
 	directoryPath string
-	entry         DirectoryEntry
+}
+
+// appendEntries allocates per page and not per name, because a consumer of a queue lists its whole backlog for each job.
+func (origin *entryOrigin) appendEntries(entries []fs.DirEntry, page []metacache.ListingEntry) []fs.DirEntry {
+	added := make([]directoryEntry, len(page))
+	entries = slices.Grow(entries, len(page))
+	for index := range page {
+		added[index] = directoryEntry{origin, &page[index]}
+		entries = append(entries, &added[index])
+	}
+	return entries
+}
+
+// directoryEntry implements fs.DirEntry. Info uses the context of the listing.
+type directoryEntry struct {
+	*entryOrigin
+	entry *metacache.ListingEntry
 }
 
 func (entry *directoryEntry) Name() string      { return entry.entry.Name }
@@ -79,7 +98,7 @@ func (entry *directoryEntry) Type() fs.FileMode { return decodeMode(entry.entry.
 func (entry *directoryEntry) String() string    { return fs.FormatDirEntry(entry) }
 
 func (entry *directoryEntry) Info() (fs.FileInfo, error) {
-	attributes, err := entry.inodes.GetAttributes(entry.ctx, entry.entry.Inode)
+	attributes, err := entry.inodes.GetAttributes(entry.ctx, Inode(entry.entry.Inode))
 	if GetErrno(err) == syscall.ESTALE || err == nil && attributes.LinkCount == 0 {
 		err = syscall.ENOENT
 	}

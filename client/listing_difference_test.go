@@ -153,3 +153,29 @@ func TestRepeatedListingsFollowEveryChangeAcrossFailovers(t *testing.T) {
 		}
 	})
 }
+
+// A consumer lists the whole backlog for each job, and a mount takes the directory's lock for each batch.
+func TestRepeatedListingOfABacklogIsCheap(t *testing.T) {
+	const jobCount, readdirEntryCount = 3000, 600
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		worker := connectClient(t, cluster, "east")
+		spool := worker.makeSpool(jobCount)
+		worker.listNames("spool")
+		allocationCount := testing.AllocsPerRun(5, func() {
+			entries, err := worker.ReadDir(t.Context(), "spool")
+			require.NoError(t, err)
+			require.Len(t, entries, jobCount)
+		})
+		require.Less(t, allocationCount, float64(jobCount/2))
+
+		listing, lastName := worker.Inodes().OpenDirectory(spool), ""
+		for usedCount := 0; usedCount < jobCount; usedCount += readdirEntryCount {
+			entries, isEnd, err := listing.ReadAfter(t.Context(), lastName, false)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, len(entries), readdirEntryCount, "after %d entries", usedCount)
+			require.Equal(t, getJobName(usedCount), entries[0].Name)
+			require.Equal(t, usedCount+len(entries) == jobCount, isEnd)
+			lastName = entries[readdirEntryCount-1].Name
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/kivane/kivo/internal/client/metacache"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -143,8 +144,9 @@ func (client *Client) ReadDir(ctx context.Context, name string) (entries []fs.Di
 			return syscall.ENOTDIR
 		}
 		entries = nil
-		return client.inodes.OpenDirectory(directory.Inode).visitAll(ctx, func(entry DirectoryEntry) error {
-			entries = append(entries, &directoryEntry{ctx, client.inodes, name, entry})
+		origin := &entryOrigin{ctx, client.inodes, name}
+		return client.inodes.visitPages(ctx, directory.Inode, func(page []metacache.ListingEntry) error {
+			entries = origin.appendEntries(entries, page)
 			return nil
 		})
 	})

@@ -43,7 +43,7 @@ func (client *Client) removeTree(ctx context.Context, parentPath *txn.Path, pare
 		files = nil
 		return err
 	}
-	err := client.inodes.OpenDirectory(root.Inode).visitAll(ctx, func(child DirectoryEntry) error {
+	err := client.inodes.visitEntries(ctx, root.Inode, func(child DirectoryEntry) error {
 		if child.Type == syscall.S_IFDIR {
 			return client.removeTree(ctx, path, root.Inode, child)
 		}

@@ -216,7 +216,7 @@ func (watcher *Watcher) startListing(ctx context.Context) *fileListing {
 	go func() {
 		defer close(listing.done)
 		defer cancel()
-		listing.err = watcher.inodes.OpenDirectory(watcher.directory).visitAll(ctx, func(entry DirectoryEntry) error {
+		listing.err = watcher.inodes.visitEntries(ctx, watcher.directory, func(entry DirectoryEntry) error {
 			if entry.Type == syscall.S_IFREG {
 				listing.files = append(listing.files, entry)
 			}

@@ -35,6 +35,7 @@ To understand the design, start with [the release rule](release-rule.md), [hub-l
 - [Saves in a directory that all regions use](shared-saves.md)
 - [One spool for 900 mounts](spool.md)
 - [Two needless lookups under the rename lock](rename-lookups.md)
+- [What a backlog costs each listing](backlog-listings.md)
 - [A region's return stalled saves](region-return.md)
 - [Counting time in suspend](suspend.md)
 

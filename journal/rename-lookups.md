@@ -17,3 +17,9 @@ For the source and an absent target this is also exact, where the name could cha
 **Cost.** With a lock, a rename through the Go API over a file that the client has never seen takes a refused commit instead of two lookups.
 
 **Tests.** `TestClaimOfAClientWithALockReadsNoNameAgain` counts 1 request instead of 3. `TestRemovalOfALockedFileCommitsTheChangesOfOtherFiles` covers outdated caches.
+
+**Measured** with `scripts/peak.py --clients 14 --scenario hub-loss --fault-seconds 15 --churn 3m -- --spool-concurrency 16`, one run each on 12 reserved cores; the second build also has other changes.
+From 5 to 20 s after the hub's loss, east's deliveries had a p50 of 877, 557 and 467 ms per 5 s before, and 410, 436 and 295 ms after. Without a fault nothing changes.
+
+**No regression since version 4.** Under `scripts/peak.py --clients 14`, `272df086` and `40fb06e0` had the same p50 of deliveries, claims, listings, shared saves and locked updates to within 1 ms,
+722 and 732 µs of the daemons' CPU time per request, and no error.
