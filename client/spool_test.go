@@ -181,3 +181,76 @@ func TestScanFromBeforeADirectoryBecameAQueueLeasesNoJob(t *testing.T) {
 		}
 	})
 }
+
+// newSpoolVictim returns a client of west, and a function that cuts it off.
+func newSpoolVictim(t *testing.T, cluster *testcluster.Cluster) (victim *testClient, disconnect func()) {
+	host := cluster.NewClient("west")
+	return &testClient{Client: testclient.ConnectForFaults(t, testclient.GetOptions(cluster, host)), t: t, host: host}, host.Disconnect
+}
+
+// startSpool lets two clients of west deliver jobCount jobs to a new spool, which one of them lists. It returns them.
+func startSpool(t *testing.T, cluster *testcluster.Cluster, jobCount int) (workers [2]*testClient) {
+	workers = [2]*testClient{connectClient(t, cluster, "west"), connectClient(t, cluster, "west")}
+	for _, name := range []string{"spool/tmp", "spool/new", "spool/cur"} {
+		require.NoError(t, workers[0].MkdirAll(t.Context(), name, 0o755))
+	}
+	for index := range jobCount {
+		workers[index%2].deliverJob(getJobName(index))
+	}
+	workers[0].listNames("spool/new")
+	return workers
+}
+
+func (c *testClient) deliverJob(job string) {
+	c.save("spool/tmp/"+job, nil)
+	require.NoError(c.t, c.Rename(c.t.Context(), "spool/tmp/"+job, "spool/new/"+job))
+}
+
+// claimJob returns the round trips of the claim.
+func (c *testClient) claimJob(job string) (tripCount int) {
+	return countTrips(westRoundTrip, func() { require.NoError(c.t, c.Rename(c.t.Context(), "spool/new/"+job, "spool/cur/"+job)) })
+}
+
+func TestDeliveryBeforeTheFirstClaimLeasesNoJob(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		victim, disconnect := newSpoolVictim(t, cluster)
+		workers := startSpool(t, cluster, 4)
+		victim.deliverJob("job")
+		time.Sleep(westRoundTrip) // The victim acknowledges the recalls of its own rename.
+		disconnect()
+		require.Equal(t, 1, workers[0].claimJob("job"))
+	})
+}
+
+func TestTwoClaimsMakeAListedDirectoryAQueue(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		victim, disconnect := newSpoolVictim(t, cluster)
+		workers := startSpool(t, cluster, 4)
+		workers[0].claimJob(getJobName(0))
+		workers[1].claimJob(getJobName(1))
+		victim.stat("spool/new/" + getJobName(2))
+		victim.requireAbsent("spool/cur/" + getJobName(2))
+		disconnect()
+		require.Equal(t, 1, workers[0].claimJob(getJobName(2)))
+	})
+}
+
+// No change arrives while one waits for a dead client, because the kernel's listings hold the directory's lock.
+func TestStallOfASpoolDoesNotLeaseItsJobs(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		first, disconnectFirst := newSpoolVictim(t, cluster)
+		second, disconnectSecond := newSpoolVictim(t, cluster)
+		workers := startSpool(t, cluster, 6)
+		first.stat("spool/new/" + getJobName(0))
+		workers[0].claimJob(getJobName(1))
+		workers[1].claimJob(getJobName(2))
+		disconnectFirst()
+		// Another region's claim does not wait for the recall before its proposal.
+		require.Greater(t, connectClient(t, cluster, "east").claimJob(getJobName(0)), int(2*time.Second/westRoundTrip))
+		second.listInodes(second.stat("spool/new").Inode, true, func() {})
+		second.stat("spool/new/" + getJobName(3))
+		second.requireAbsent("spool/cur/" + getJobName(3))
+		disconnectSecond()
+		require.LessOrEqual(t, workers[0].claimJob(getJobName(3)), 2)
+	})
+}

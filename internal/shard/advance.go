@@ -107,6 +107,7 @@ func (replica *Replica) pruneTables(now time.Time) {
 	replica.irrevocableWrites.prune(now)
 	replica.readBarriers.prune(replica.appliedIndex, replica.appliedTerm)
 	if tickCount%ticksPerPrune == 0 {
+		replica.leasePolicy.ObserveStalls(replica.hasUnreleasedNames, now)
 		replica.leasePolicy.Prune(now)
 		replica.pruneReclaimTimes(now)
 		replica.report.prune(now)

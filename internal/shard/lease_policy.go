@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -48,7 +49,7 @@ func (replica *Replica) observeWrites(entry *appliedEntry) {
 			return other.GetInode() != 0 && other.GetDirectory() == step.GetDirectory()
 		}
 		if step.GetInode() == 0 && !slices.ContainsFunc(steps, isAddition) {
-			replica.observeRemoval(volume.InodeID(step.GetDirectory()), steps, entry.now)
+			replica.observeRemoval(volume.InodeID(step.GetDirectory()), entry.GetOperation(), entry.now)
 		}
 	}
 	for _, attributes := range entry.Created {
@@ -58,17 +59,25 @@ func (replica *Replica) observeWrites(entry *appliedEntry) {
 	}
 }
 
-// observeRemoval notes that a transaction with steps has removed a name from directory.
-func (replica *Replica) observeRemoval(directory volume.InodeID, steps []*metapb.EntryStep, now time.Time) {
-	replica.leasePolicy.RecordRemoval(directory, now)
-	if !replica.leasePolicy.IsQueue(directory) || !replica.listingHistories.isListed(directory) {
+// observeRemoval notes that the transaction of operation has removed a name from directory.
+func (replica *Replica) observeRemoval(directory volume.InodeID, operation *metapb.Operation, now time.Time) {
+	leasePolicy, isListed := replica.leasePolicy, replica.listingHistories.isListed(directory)
+	leasePolicy.RecordRemoval(directory, isListed && leasePolicy.IsChangedByOthers(directory, volume.SessionID(operation.Session), now), now)
+	if !leasePolicy.IsQueue(directory) || !isListed {
 		return
 	}
-	for _, step := range steps {
+	for _, step := range operation.GetNamespace().GetTransaction().GetEntries() {
 		if step.GetInode() != 0 {
-			replica.leasePolicy.RecordClaim(volume.InodeID(step.GetDirectory()), now)
+			leasePolicy.RecordClaim(directory, volume.InodeID(step.GetDirectory()), now)
 		}
 	}
+}
+
+// hasUnreleasedNames reports whether a listing of directory would wait, as of the last prune of the release table.
+func (replica *Replica) hasUnreleasedNames(directory volume.InodeID) bool {
+	var condition lease.Condition
+	replica.release.tracker.Collect(getAnyNameKey(directory), &condition)
+	return len(condition) > 0
 }
 
 // isFileAddition reports whether operation, which changes the entries of directory, names a regular file there.
@@ -78,16 +87,25 @@ func isFileAddition(operation *metapb.NamespaceOperation, directory volume.Inode
 	})
 }
 
+// isMoveInto reports whether operation renames a regular file from another directory into directory.
+func isMoveInto(operation *metapb.NamespaceOperation, directory volume.InodeID) bool {
+	return isFileAddition(operation, directory) && slices.ContainsFunc(operation.GetTransaction().GetEntries(), func(step *metapb.EntryStep) bool {
+		return volume.InodeID(step.GetDirectory()) != directory
+	})
+}
+
 func (reply *responseBuilder) isSettled(attributes *metapb.Attributes) bool {
 	return reply.now.Sub(time.Unix(attributes.ChangeTime.GetSeconds(), 0)) >= settledAge
 }
 
 // isSharedQueue reports whether other clients are consuming the entries of directory. A lease on one of them
 // would be recalled at once, and every listing waits for every such recall: for a killed holder, a whole term.
-// The client's own Write is still leased, because it renames that file next.
+// The client's own Write is still leased, because it renames that file next. A delivery does not wait for the first claims
+// to show that directory is a queue, because its lease could outlast any backlog.
 func (reply *responseBuilder) isSharedQueue(directory volume.InodeID) bool {
-	leasePolicy := reply.replica.leasePolicy
-	return leasePolicy.IsQueue(directory) && reply.GetOperation().GetNamespace().GetWrite() == nil &&
+	leasePolicy, operation := reply.replica.leasePolicy, reply.GetOperation().GetNamespace()
+	isDelivery := leasePolicy.IsBusy(directory, reply.now) && reply.replica.listingHistories.isListed(directory) && isMoveInto(operation, directory)
+	return (leasePolicy.IsQueue(directory) || isDelivery) && operation.GetWrite() == nil &&
 		leasePolicy.IsChangedByOthers(directory, reply.attachment.connection.GetSession(), reply.now)
 }
 

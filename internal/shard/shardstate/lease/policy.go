@@ -19,6 +19,10 @@ const (
 	// A directory is a queue after queueRemovalCount removals of names, until none follows for queuePeriod.
 	queueRemovalCount = 32
 	queuePeriod       = 5 * time.Second
+	// claimWeight is the number of removals for which one counts if consumers list the directory and other sessions change it.
+	claimWeight = queueRemovalCount / 2
+	// minStallDuration is the time after its last change from which a directory with an unreleased change is stalled.
+	minStallDuration = 250 * time.Millisecond
 	// prefetchPeriod is the least time between two prefetches of one directory's subdirectories.
 	prefetchPeriod = 10 * time.Second
 	// historySize bounds the recalled keys, and the directories with bursts, that are remembered.
@@ -65,13 +69,19 @@ type removals struct {
 	lastTime time.Time
 }
 
+// claims is the last rename into a directory from a queue that clients list.
+type claims struct {
+	queue    volume.InodeID
+	lastTime time.Time
+}
+
 // Policy decides which leases are worth taking, from the writes that one
 // replica has seen. Its answers affect speed only.
 type Policy struct {
 	subtreeWriteTimes map[volume.InodeID]time.Time
 	entryChanges      map[volume.InodeID]entryChanges
 	removals          map[volume.InodeID]removals
-	claimTimes        map[volume.InodeID]time.Time
+	claims            map[volume.InodeID]claims
 	prefetchTimes     map[volume.InodeID]time.Time
 	cooldowns         *simplelru.LRU[volume.Key, cooldown]
 	bursts            *simplelru.LRU[volume.InodeID, burstTimes]
@@ -88,7 +98,7 @@ func NewPolicy() *Policy {
 		subtreeWriteTimes: map[volume.InodeID]time.Time{},
 		entryChanges:      map[volume.InodeID]entryChanges{},
 		removals:          map[volume.InodeID]removals{},
-		claimTimes:        map[volume.InodeID]time.Time{},
+		claims:            map[volume.InodeID]claims{},
 		prefetchTimes:     map[volume.InodeID]time.Time{},
 		cooldowns:         cooldowns,
 		trees:             newTreeHistory(),
@@ -137,9 +147,13 @@ func (policy *Policy) IsVolatile(directory volume.InodeID, now time.Time) bool {
 	return now.Sub(times[0]) < volatilePeriod
 }
 
-// RecordRemoval notes that a name of directory was unlinked or renamed away.
-func (policy *Policy) RecordRemoval(directory volume.InodeID, now time.Time) {
-	policy.removals[directory] = removals{policy.removals[directory].count + 1, now}
+// RecordRemoval notes that a name of directory was unlinked or renamed away. isClaim selects claimWeight.
+func (policy *Policy) RecordRemoval(directory volume.InodeID, isClaim bool, now time.Time) {
+	weight := 1
+	if isClaim {
+		weight = claimWeight
+	}
+	policy.removals[directory] = removals{policy.removals[directory].count + weight, now}
 }
 
 // IsQueue reports whether the entries of directory are being consumed, as in a spool.
@@ -147,14 +161,14 @@ func (policy *Policy) IsQueue(directory volume.InodeID) bool {
 	return policy.removals[directory].count >= queueRemovalCount
 }
 
-// RecordClaim notes that a name was renamed into directory from a queue that clients list.
-func (policy *Policy) RecordClaim(directory volume.InodeID, now time.Time) {
-	policy.claimTimes[directory] = now
+// RecordClaim notes that a name was renamed into directory from queue, which clients list.
+func (policy *Policy) RecordClaim(queue, directory volume.InodeID, now time.Time) {
+	policy.claims[directory] = claims{queue, now}
 }
 
 // IsReceivingClaims reports whether RecordClaim has named directory within about queuePeriod.
 func (policy *Policy) IsReceivingClaims(directory volume.InodeID) bool {
-	_, isFound := policy.claimTimes[directory]
+	_, isFound := policy.claims[directory]
 	return isFound
 }
 
@@ -213,11 +227,48 @@ func (policy *Policy) IsChangedByOthers(directory volume.InodeID, session volume
 	return now.Sub(changes.lastTime) < busyPeriod
 }
 
+// ObserveStalls counts the directories that wait for the release of a change as changed at now. It must run more often than busyPeriod.
+//
+// Their listings wait too, and hold the kernel's lock, so no further change arrives. If that made them quiet, the waiting
+// clients would get leases that the next changes recall, and each client that died meanwhile would cause another stall.
+func (policy *Policy) ObserveStalls(hasUnreleasedChange func(directory volume.InodeID) bool, now time.Time) {
+	isStalled := map[volume.InodeID]bool{}
+	for directory, changes := range policy.entryChanges {
+		if now.Sub(changes.lastTime) >= minStallDuration && hasUnreleasedChange(directory) {
+			isStalled[directory] = true
+		}
+	}
+	for directory, last := range policy.claims {
+		if isStalled[last.queue] {
+			policy.claims[directory] = claims{last.queue, now}
+			policy.repeatChanges(directory, now)
+		}
+	}
+	for directory := range isStalled {
+		policy.repeatChanges(directory, now)
+	}
+}
+
+// repeatChanges makes directory busy at now, and renews what its recent changes have shown.
+func (policy *Policy) repeatChanges(directory volume.InodeID, now time.Time) {
+	changes := policy.entryChanges[directory]
+	for _, recent := range []*time.Time{&changes.otherSessionTime, &changes.fileTime} {
+		if now.Sub(*recent) < busyPeriod {
+			*recent = now
+		}
+	}
+	changes.lastTime, changes.previousTime = now, now
+	policy.entryChanges[directory], policy.subtreeWriteTimes[directory] = changes, now
+	if run, isFound := policy.removals[directory]; isFound {
+		policy.removals[directory] = removals{run.count, now}
+	}
+}
+
 // Prune forgets the writes that no longer affect any answer.
 func (policy *Policy) Prune(now time.Time) {
 	maps.DeleteFunc(policy.subtreeWriteTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= quietPeriod })
 	maps.DeleteFunc(policy.removals, func(_ volume.InodeID, run removals) bool { return now.Sub(run.lastTime) >= queuePeriod })
-	maps.DeleteFunc(policy.claimTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= queuePeriod })
+	maps.DeleteFunc(policy.claims, func(_ volume.InodeID, last claims) bool { return now.Sub(last.lastTime) >= queuePeriod })
 	maps.DeleteFunc(policy.prefetchTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= prefetchPeriod })
 	maps.DeleteFunc(policy.entryChanges, func(_ volume.InodeID, changes entryChanges) bool {
 		return now.Sub(changes.lastTime) >= busyPeriod
