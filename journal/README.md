@@ -503,6 +503,7 @@ Bugs:
 - [A slow replica holds nobody, and a backlog moves no leadership](slow-replica.md)
 - [Waiting reads and answers are indexed](indexed-waiters.md)
 - [The return of a directory skips keys with their own lease](search-of-covered-keys.md)
+- [What calls cost a saturated replica](cost-of-calls.md)
 - [Where a save's time goes](save-phases.md) (patches: [save-phases-variants](save-phases-variants.patch))
 - [Where the time goes at full size](where-the-time-goes.md) (patches: [where-the-time-goes-slices](where-the-time-goes-slices.patch))
 

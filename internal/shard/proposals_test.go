@@ -86,3 +86,11 @@ func TestResentProposalHasTheTimeOfItsResend(t *testing.T) {
 	require.Equal(t, resendTime.UnixNano(), resent.UnixNanoseconds)
 	require.Equal(t, fixture.entries[0].Proposal, resent.Proposal)
 }
+
+func TestTickWithoutLostProposalsAllocatesNothing(t *testing.T) {
+	fixture := newProposalFixture()
+	for range 1000 {
+		fixture.add(&metapb.LogEntry{}, &proposal{}, testStartTime)
+	}
+	require.Zero(t, testing.AllocsPerRun(3, func() { fixture.resendLost(testStartTime) }))
+}

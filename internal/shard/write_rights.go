@@ -28,6 +28,8 @@ type rightState struct {
 	// parked holds the claims that wait for the region lease or a read barrier, and acquiring those that wait for an entry.
 	parked    []*writeClaim
 	acquiring map[rightRequest][]rightWaiter
+	// parkedKeys holds the keys of parked.
+	parkedKeys lease.KeyMap[struct{}]
 	// reclaimTimes holds the time before which this replica does not make a directory's right exclusive.
 	reclaimTimes map[volume.InodeID]time.Time
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -107,7 +108,11 @@ type heldConnection struct {
 	Connection
 	mutex  *replicaMutex
 	isHeld bool
+	// session is that of Connection, whose method would read two more objects in each call.
+	session volume.SessionID
 }
+
+func (connection *heldConnection) GetSession() volume.SessionID { return connection.session }
 
 // Send requires the mutex.
 func (connection *heldConnection) Send(message *metapb.ServerMessage) {

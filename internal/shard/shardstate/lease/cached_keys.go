@@ -9,7 +9,7 @@ import (
 // IsCachedByOthers reports whether a client other than session may still cache key.
 func (table *Subleases) IsCachedByOthers(key volume.Key, session volume.SessionID) bool {
 	for _, id := range table.keys.getHolders(key) {
-		if table.holders[id].client.GetSession() != session {
+		if table.holders[id].session != session {
 			return true
 		}
 	}

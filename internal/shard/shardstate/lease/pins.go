@@ -30,6 +30,9 @@ func (table *Subleases) Pin(holder *Holder, key volume.Key, scope volume.InodeID
 	index := table.keys.byKey.Get(key)
 	table.unpin(holder, index)
 	delete(holder.grants, index)
+	if holder.pins == nil {
+		holder.pins, holder.pinIndexes = map[slotIndex]Pin{}, map[uint64]slotIndex{}
+	}
 	holder.pins[index], holder.pinIndexes[pin.ID] = pin, index
 	table.pinCount++
 	if table.keys.slots[index].pinCount++; table.keys.slots[index].pinCount == 1 {

@@ -179,7 +179,7 @@ func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cau
 	if table.resetIfExpired(holder, now) {
 		return
 	}
-	recall := &Recall{ID: holder.client.NextID(), Keys: keys[:0], StartTime: now, holder: holder, session: holder.client.GetSession()}
+	recall := &Recall{ID: holder.client.NextID(), Keys: keys[:0], StartTime: now, holder: holder, session: holder.session}
 	if recall.session == cause.Session {
 		recall.OwnSequence = cause.Sequence
 	}

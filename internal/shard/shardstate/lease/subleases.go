@@ -36,10 +36,13 @@ type Client interface {
 type Holder struct {
 	client Client
 	id     holderID
+	// session is that of client, whose method would read two more objects.
+	session volume.SessionID
 	term
 	// grants contains no pointers, so the collector skips the millions that many clients of one tree hold.
 	grants map[slotIndex]GrantID
 	// pins holds the pinned subleases, which are not in grants. pinIndexes finds them by Pin.ID.
+	// Both are nil until the first pin, so that a search of them reads no further memory.
 	pins       map[slotIndex]Pin
 	pinIndexes map[uint64]slotIndex
 	recalls    map[uint64]*Recall
@@ -55,10 +58,7 @@ type Holder struct {
 
 // NewHolder returns a holder with no subleases, which can be renewed at once. Connect adds it to a table.
 func NewHolder(client Client) *Holder {
-	return &Holder{
-		client: client, term: term{epoch: client.NextID()}, grants: map[slotIndex]GrantID{},
-		pins: map[slotIndex]Pin{}, pinIndexes: map[uint64]slotIndex{}, recalls: map[uint64]*Recall{},
-	}
+	return &Holder{client: client, session: client.GetSession(), term: term{epoch: client.NextID()}, grants: map[slotIndex]GrantID{}, recalls: map[uint64]*Recall{}}
 }
 
 func (holder *Holder) getGrant(index slotIndex) GrantID {

@@ -228,3 +228,31 @@ func TestEndSessionIfVisitsOnlyTheLeasesOfItsSession(t *testing.T) {
 	require.Empty(t, f.table.Find(leasedFile+1))
 	require.Len(t, f.table.Find(100), 1)
 }
+
+func TestPassChecksEachUnconfirmedLeaseOnce(t *testing.T) {
+	f, checkCount := newWriteFixture(), 0
+	f.table = lease.NewWriteLeases(f.subleases, func(lease.Requirement) bool {
+		checkCount++
+		return false
+	})
+	for session := range volume.SessionID(3) {
+		f.add(f.connect(session+1), lease.WriteRequest{Condition: lease.Condition{{Region: 1, Index: 5}}})
+	}
+	for range 2 {
+		checkCount = 0
+		f.table.GrantConfirmed(startTime)
+		require.Equal(t, 1, checkCount)
+	}
+}
+
+// BenchmarkGrantConfirmed measures one pass over the requests that wait for a region which does not answer.
+func BenchmarkGrantConfirmed(b *testing.B) {
+	f := newWriteFixture()
+	client := f.connect(1)
+	for inode := range volume.InodeID(5000) {
+		f.add(client, lease.WriteRequest{Key: volume.InodeKey(100 + inode), Condition: lease.Condition{{Region: 1, Index: 5}}})
+	}
+	for b.Loop() {
+		f.table.GrantConfirmed(startTime)
+	}
+}
