@@ -8,7 +8,7 @@ requests and its apply. At 150 million files that was the inferred cause of the 
 A *probe* runs a request's point reads on the cache, which reports its misses instead of reading them. They are read without the mutex and put into the cache,
 and the probe repeats: name, inode, extent. The request then runs unchanged. A batch of committed entries is probed likewise, and its misses are read 16 at a time.
 
-A fetched value is installed only if its key has no record and no flush has finished since the probe. A written key keeps its record until one does, so the value is current.
+A fetched value is installed only if its key has no record, and none has been dropped since the probe. Each write makes a record, so the value is current.
 
 | Option (all but the last by reasoning) | Verdict |
 |---|---|
@@ -42,3 +42,10 @@ a proposal also read under the mutex. A client's operations must stay in order, 
 
 Preloading was meant to affect only speed. But a hung read under the mutex had also stopped the replica's renewals, and so moved its clients. Without the mutex they waited forever.
 The two tests of hung state reads showed that only under the race detector, where reads are slow enough to be preloaded. A preload now takes the mutex after 2 s.
+
+## Busy shards
+
+- A fetch was at first discarded whole if any flush had finished meanwhile, so the busiest shard wasted the most. The cache now marks drops in 8,192 buckets by hash, and discards only the keys of marked buckets.
+  In `TestFlushDiscardsOnlyTheFetchedKeysThatHaveChanged` it discarded all 100 keys before, and now fewer than 10. No load was timed for this.
+- Each read called `getrusage` twice, which was 1.4% of apply in the hot shard's profile. The calls are now made only while the mean duration of all reads is at least 30 µs.
+  So it also takes three preempted reads instead of two to turn preloading on.

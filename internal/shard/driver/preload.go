@@ -31,19 +31,29 @@ const (
 // timedStore measures the point reads of a replica's store. It is safe for concurrent use.
 type timedStore struct {
 	kv.Reader
-	meanDuration *atomic.Int64
+	state *preloadState
 }
 
 func (store timedStore) Get(key []byte) ([]byte, bool) {
-	start, sleepCount := time.Now(), countThreadSleeps()
+	// Waits are part of the durations, so a store with short reads is not slow, and needs no system calls to show it.
+	mayBeSlow, sleepCount := time.Duration(store.state.meanReadDuration.Load()) >= slowReadDuration/2, int64(0)
+	if mayBeSlow {
+		sleepCount = countThreadSleeps()
+	}
+	start := time.Now()
 	value, isFound := store.Reader.Get(key)
 	duration := min(time.Since(start), maxReadDuration)
-	if duration < maxReadDuration && countThreadSleeps() == sleepCount {
+	addToMean(&store.state.meanReadDuration, duration)
+	if !mayBeSlow || duration < maxReadDuration && countThreadSleeps() == sleepCount {
 		// On a busy host a read from memory takes as long as one from a fast disk, but the probes would cost more than they save.
 		duration = 0
 	}
-	store.meanDuration.Add((int64(duration) - store.meanDuration.Load()) / readWeightDivisor)
+	addToMean(&store.state.meanWaitDuration, duration)
 	return value, isFound
+}
+
+func addToMean(mean *atomic.Int64, duration time.Duration) {
+	mean.Add((int64(duration) - mean.Load()) / readWeightDivisor)
 }
 
 // countThreadSleeps returns the voluntary context switches of the calling thread, which include its waits for the disk.
@@ -54,14 +64,15 @@ func countThreadSleeps() int64 {
 }
 
 type preloadState struct {
-	meanReadDuration atomic.Int64
+	// meanWaitDuration counts a read that has not slept as 0.
+	meanReadDuration, meanWaitDuration atomic.Int64
 	// requests has the goroutines that may read the store. The driver's mutex guards the count of the preloading requests.
 	requests     sync.WaitGroup
 	requestCount int
 }
 
 func (state *preloadState) isStoreSlow() bool {
-	return time.Duration(state.meanReadDuration.Load()) >= slowReadDuration
+	return time.Duration(state.meanWaitDuration.Load()) >= slowReadDuration
 }
 
 func (driver *Driver) startFetchLocked(probe func()) *kv.Fetch {

@@ -41,8 +41,9 @@ type Cache struct {
 	rowOwners []RowOwner
 	// finishedCount is the number of pairs of flushing that FinishFlushStep has handled.
 	finishedCount int
-	// flushCount counts the flushes with writes that have begun to finish.
-	flushCount uint64
+	// dropMarks holds, by hash, the fetchCount at which a record was last dropped. It is nil until the first fetch.
+	dropMarks  *[dropMarkCount]uint64
+	fetchCount uint64
 	// probe collects the misses during StartFetch, and is otherwise nil.
 	probe *Fetch
 	// decoded lists the records that Load has decoded. A flush leaves only encoded values, which the collector need not scan.
@@ -214,6 +215,9 @@ func (cache *Cache) dropRecord(current *record) {
 	if !current.isDropped {
 		current.isDropped = true
 		cache.records.Remove(current.hash, current)
+		if cache.dropMarks != nil {
+			cache.dropMarks[current.hash%dropMarkCount] = cache.fetchCount
+		}
 	}
 	current.setResident(nil)
 	current.isDirty = false

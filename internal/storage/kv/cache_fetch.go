@@ -13,13 +13,16 @@ const (
 	maxFetchKeyCount = 256
 	// maxFetchConcurrency is the number of reads that one fetch has in progress.
 	maxFetchConcurrency = 16
+	// dropMarkCount is far above the records that a busy cache drops during one fetch.
+	dropMarkCount = 8 << 10
 )
 
 // Fetch reads keys from the base of a Cache while the cache stays in use. It changes the speed of later reads and never their results.
 type Fetch struct {
-	cache      *Cache
-	flushCount uint64
-	reads      []fetchedKey
+	cache *Cache
+	// number is the cache's fetchCount with this fetch.
+	number uint64
+	reads  []fetchedKey
 }
 
 type fetchedKey struct {
@@ -31,12 +34,17 @@ type fetchedKey struct {
 // StartFetch returns the point reads of the base that probe would cause, or nil if there are none.
 // probe finds those keys absent, so it must neither write nor keep its results.
 func (cache *Cache) StartFetch(probe func()) *Fetch {
-	fetch := &Fetch{cache: cache, flushCount: cache.flushCount}
+	fetch := &Fetch{cache: cache}
 	cache.probe = fetch
 	defer func() { cache.probe = nil }()
 	if probe(); len(fetch.reads) == 0 {
 		return nil
 	}
+	if cache.dropMarks == nil {
+		cache.dropMarks = new([dropMarkCount]uint64)
+	}
+	cache.fetchCount++
+	fetch.number = cache.fetchCount
 	return fetch
 }
 
@@ -75,14 +83,13 @@ func (fetched *fetchedKey) readFrom(base Reader) {
 
 // Finish gives the cache what ReadBase has read. Like the methods of the cache, it must not run concurrently with them.
 //
-// A key that has been written since StartFetch keeps its record until a flush finishes. So without one, a key that has no record is unchanged.
+// Each write makes a record. So a key is unchanged since StartFetch if it has none, and none with its hash has been dropped.
 func (fetch *Fetch) Finish() {
 	cache := fetch.cache
-	if cache.flushCount != fetch.flushCount {
-		return
-	}
 	for _, fetched := range fetch.reads {
-		if hash := hashKey(fetched.key); fetched.isRead && cache.findRecord(fetched.key, hash) == nil && cache.findLoadedRange(fetched.key) == nil {
+		hash := hashKey(fetched.key)
+		isUnchanged := cache.dropMarks[hash%dropMarkCount] < fetch.number && cache.findRecord(fetched.key, hash) == nil
+		if fetched.isRead && isUnchanged && cache.findLoadedRange(fetched.key) == nil {
 			cache.addStoredRecord(fetched.key, hash, fetched.value)
 		}
 	}

@@ -70,6 +70,27 @@ func TestFetchedKeysNeedNoSecondRead(t *testing.T) {
 	}
 }
 
+func TestFlushDiscardsOnlyTheFetchedKeysThatHaveChanged(t *testing.T) {
+	const keyCount = 100
+	base := NewMemory()
+	cache := NewCache(base, 0)
+	probe := func() {
+		for number := range byte(keyCount) {
+			cache.Get([]byte{number})
+		}
+	}
+	fetch := cache.StartFetch(probe)
+	fetch.ReadBase()
+	cache.Set([]byte{0}, []byte("new"))
+	flushCache(cache, base)
+	cache.SetSizeTarget(1 << 20)
+	fetch.Finish()
+
+	require.Less(t, len(cache.StartFetch(probe).reads), keyCount/10)
+	value, _ := cache.Get([]byte{0})
+	require.Equal(t, "new", string(value))
+}
+
 type damagedStore struct{ Reader }
 
 func (damagedStore) Get([]byte) ([]byte, bool) { panic(ErrStorage) }

@@ -53,9 +53,6 @@ func (cache *Cache) FinishFlush() { cache.FinishFlushStep(len(cache.flushing)) }
 
 // FinishFlushStep is FinishFlush for at most maxCount of the writes, which bounds its time. The others stay in memory until a later call.
 func (cache *Cache) FinishFlushStep(maxCount int) {
-	if len(cache.flushing) > 0 && cache.finishedCount == 0 {
-		cache.flushCount++
-	}
 	end := min(cache.finishedCount+maxCount, len(cache.flushing))
 	for _, written := range cache.flushing[cache.finishedCount:end] {
 		current := written.source
