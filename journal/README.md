@@ -489,6 +489,7 @@ Bugs:
 - [A withdrawal visits only its session's write leases](withdrawal-scan.md)
 - [A busy replica gets the cache of idle ones](cache-budget.md)
 - [A name filter for directories of any size](name-filter.md)
+- [What an entry costs under the mutex](apply-cost.md)
 - [The CPU time of a replica](shard-path.md) (patches: [shard-path-huge-pages](shard-path-huge-pages.patch))
 - [The cost of the log, the mesh and small chunks](log-path.md) (patches: [log-path-runtime-settings](log-path-runtime-settings.patch))
 - [Receivers on the node's workers](receivers.md) (patches: [receivers-variants](receivers-variants.patch), [receivers](receivers.patch))

@@ -13,6 +13,7 @@ const applyTimeSliceDuration = 5 * timeSliceDuration
 // Apply implements raftgroup.StateMachine. It blocks while the store is too slow for the log.
 func (driver *Driver) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
 	committed := shard.DecodeCommitted(entries, driver.inbox.takeUnapplied(entries[len(entries)-1].Index))
+	committed.PredictKeys(driver.id)
 	if driver.preloads.isStoreSlow() {
 		driver.preloadEntries(committed)
 	}

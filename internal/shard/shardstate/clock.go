@@ -14,11 +14,25 @@ import (
 // renews its lease through the log, so a clock that follows all entries is never far behind those reads.
 type shardClock int64
 
-func loadClock(store kv.Reader) shardClock {
-	if value, isFound := store.Get([]byte{clockPrefix}); isFound {
-		return shardClock(binary.BigEndian.Uint64(value))
-	}
-	return 0
+// storedClock lets the entries between two flushes share one write of the clock. Only loadClock reads its row.
+type storedClock struct {
+	shardClock
+	isSaveDeferred bool
+}
+
+// loadClock scans, because a cache would remember the result of Get, and never sees deferred rows.
+func loadClock(store kv.Reader) (clock storedClock) {
+	store.Scan([]byte{clockPrefix}, []byte{clockPrefix, 0}, func(_, value []byte) bool {
+		clock.shardClock = shardClock(binary.BigEndian.Uint64(value))
+		return false
+	})
+	return clock
+}
+
+// WriteRows implements kv.RowOwner.
+func (clock *storedClock) WriteRows(rows *kv.Rows) {
+	clock.isSaveDeferred = false
+	rows.Set([]byte{clockPrefix}, binary.BigEndian.AppendUint64(nil, uint64(clock.shardClock)))
 }
 
 // getNext returns the clock after an entry with entryTime. It is later than clock, unless the entry is behind by more than
@@ -37,8 +51,11 @@ func (state *State) advanceClock(store kv.Writer, entryTime int64) {
 	if !state.Version.HasShardClock() {
 		return
 	}
-	state.clock = state.clock.getNext(entryTime)
-	store.Set([]byte{clockPrefix}, binary.BigEndian.AppendUint64(nil, uint64(state.clock)))
+	clock := &state.clock
+	if clock.shardClock = clock.getNext(entryTime); !clock.isSaveDeferred {
+		clock.isSaveDeferred = true
+		kv.Defer(store, clock)
+	}
 }
 
 // getChangeTime returns the time that the entry gives to inodes. Timeouts use getTime, since they compare readings of one region's clock.

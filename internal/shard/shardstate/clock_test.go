@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const clockTestInode = 100
@@ -38,6 +41,23 @@ func (f *fixture) applyUnrelatedAt(entryTime time.Duration) {
 	entry.Region, entry.UnixNanoseconds = 1, clockStartTime.Add(entryTime).UnixNano()
 	f.apply(entry)
 	f.reloadState()
+}
+
+func TestEntriesShareTheWriteOfTheClock(t *testing.T) {
+	base := kv.NewMemory()
+	cache := kv.NewCache(base, 1<<20)
+	state, err := shardstate.Load(0, cache)
+	require.NoError(t, err)
+	entry := &metapb.LogEntry{ClusterVersion: uint32(volume.LatestClusterVersion), Kind: &metapb.LogEntry_Command{Command: &metapb.Command{}}}
+	state.Apply(cache, 1, entry)
+	cache.StartFlush().WriteTo(base)
+	previousRows := listRows(base)
+
+	entry.UnixNanoseconds = clockStartTime.UnixNano()
+	state.Apply(cache, 2, entry)
+	require.Zero(t, cache.GetDirtySize())
+	cache.StartFlush().WriteTo(base)
+	require.NotEqual(t, previousRows, listRows(base))
 }
 
 func TestWriteTimesFollowTheShardClock(t *testing.T) {

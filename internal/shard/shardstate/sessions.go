@@ -109,7 +109,9 @@ func (stored *sessionResults) deferSave(store kv.Writer) {
 
 // WriteRows implements kv.RowOwner.
 func (stored *sessionResults) WriteRows(rows *kv.Rows) {
-	switch key := encodeSessionKey(lowWatermarkPrefix, stored.session); stored.lowWatermark {
+	const resultKeySize = 1 + 8 + 8
+	buffer := make([]byte, 0, resultKeySize)
+	switch key := appendSessionKey(buffer, lowWatermarkPrefix, stored.session); stored.lowWatermark {
 	case stored.savedLowWatermark:
 	case 0:
 		rows.Delete(key)
@@ -117,13 +119,13 @@ func (stored *sessionResults) WriteRows(rows *kv.Rows) {
 		rows.Set(key, binary.BigEndian.AppendUint64(nil, stored.lowWatermark))
 	}
 	for _, sequence := range stored.obsoleteSequences {
-		rows.Delete(stored.encodeResultKey(sequence))
+		rows.Delete(stored.appendResultKey(buffer, sequence))
 	}
 	for position := len(stored.results) - 1; stored.unsavedCount > 0; position-- {
 		if current := &stored.results[position]; !current.isSaved {
 			current.isSaved = true
 			stored.unsavedCount--
-			rows.Put(stored.encodeResultKey(current.sequence), current.result)
+			rows.Put(stored.appendResultKey(buffer, current.sequence), current.result)
 		}
 	}
 	stored.savedLowWatermark, stored.obsoleteSequences, stored.isSaveDeferred = stored.lowWatermark, stored.obsoleteSequences[:0], false
@@ -146,8 +148,8 @@ func (stored *sessionResults) deleteOldest(count int) {
 	}
 }
 
-func (stored *sessionResults) encodeResultKey(sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64(encodeSessionKey(resultPrefix, stored.session), sequence)
+func (stored *sessionResults) appendResultKey(buffer []byte, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendSessionKey(buffer, resultPrefix, stored.session), sequence)
 }
 
 // MayApply reports whether a later entry can still execute the operation of session with this sequence.
@@ -173,8 +175,11 @@ func (state *State) deleteSessionResults(store kv.Writer, session volume.Session
 }
 
 func encodeSessionKey(prefix byte, session volume.SessionID) []byte {
-	const resultKeySize = 1 + 8 + 8
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, resultKeySize), prefix), uint64(session))
+	return appendSessionKey(nil, prefix, session)
+}
+
+func appendSessionKey(buffer []byte, prefix byte, session volume.SessionID) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, prefix), uint64(session))
 }
 
 // sessionRange is the sessions from first to last, inclusive.

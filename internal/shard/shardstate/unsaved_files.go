@@ -85,13 +85,13 @@ func (apply *application) addUnsavedFile(inode volume.InodeID) {
 		return
 	}
 	apply.unsavedFiles[inode] = unsavedFile{apply.origin, apply.getTime()}
-	apply.store.Set(encodeUnsavedFileKey(inode), binary.BigEndian.AppendUint64([]byte{byte(apply.origin)}, uint64(apply.entry.UnixNanoseconds)))
+	kv.Set(apply.store, encodeUnsavedFileKey(inode), binary.BigEndian.AppendUint64([]byte{byte(apply.origin)}, uint64(apply.entry.UnixNanoseconds)))
 }
 
 func (apply *application) removeUnsavedFile(inode volume.InodeID) {
 	if _, isUnsaved := apply.unsavedFiles[inode]; isUnsaved {
 		delete(apply.unsavedFiles, inode)
-		apply.store.Delete(encodeUnsavedFileKey(inode))
+		kv.Delete(apply.store, encodeUnsavedFileKey(inode))
 	}
 }
 

@@ -22,8 +22,9 @@ const (
 //
 // The functions Load and Put exchange decoded messages with it.
 type Cache struct {
-	base    Reader
-	records hashtable.Table[*record]
+	base Reader
+	// records has a hash table for each first byte of a key, so that those of short-lived keys stay in the processor's caches.
+	records [math.MaxUint8 + 1]hashtable.Table[*record]
 	// A record is pinned if a scan cannot take it from the base. It enters ordered only when its
 	// table is scanned, which most never are. Until then it is in unordered, under its key's first byte.
 	ordered   btree.Map[string, *record]
@@ -39,6 +40,8 @@ type Cache struct {
 	flushing  []pair
 	// rowOwners have writes for the next flush.
 	rowOwners []RowOwner
+	// lastRowCount is the number of their rows in the last flush.
+	lastRowCount int
 	// finishedCount is the number of pairs of flushing that FinishFlushStep has handled.
 	finishedCount int
 	// dropMarks holds, by hash, the fetchCount at which a record was last dropped. It is nil until the first fetch.
@@ -195,7 +198,8 @@ func (cache *Cache) updateResidence(current *record) {
 		cache.dropRecord(current)
 	default:
 		if current.queuedSize == 0 {
-			cache.addedSize += int(current.size)
+			// The reads of the operation that has written a new key do not earn it a second chance.
+			cache.addedSize, current.isUsed = cache.addedSize+int(current.size), false
 		}
 		cache.queueForEviction(current)
 		cache.evictRecords()
@@ -214,7 +218,7 @@ func (cache *Cache) queueForEviction(current *record) {
 func (cache *Cache) dropRecord(current *record) {
 	if !current.isDropped {
 		current.isDropped = true
-		cache.records.Remove(current.hash, current)
+		cache.records[getTable(current.key)].Remove(current.hash, current)
 		if cache.dropMarks != nil {
 			cache.dropMarks[current.hash%dropMarkCount] = cache.fetchCount
 		}

@@ -55,7 +55,7 @@ type record struct {
 func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
 
 func (cache *Cache) findRecord(key []byte, hash uint32) *record {
-	found, _ := cache.records.Find(hash, func(other *record) bool { return bytes.Equal(other.key, key) })
+	found, _ := cache.records[getTable(key)].Find(hash, func(other *record) bool { return bytes.Equal(other.key, key) })
 	return found
 }
 
@@ -64,7 +64,7 @@ func (cache *Cache) addRecord(key []byte, hash uint32) *record {
 	added := &record{hash: hash}
 	added.key = append(added.inlineKey[:0], key...)
 	added.setContent(content{})
-	cache.records.Insert(hash, added)
+	cache.records[getTable(key)].Insert(hash, added)
 	return added
 }
 

@@ -119,8 +119,25 @@ func TestCacheMemoryIsBounded(t *testing.T) {
 	cache.FinishFlush()
 	cache.ReleaseUnusedRanges()
 	cache.Retain([]byte{1})
-	require.LessOrEqual(t, cache.records.Len(), sizeTarget/recordOverhead)
+	require.LessOrEqual(t, cache.records[1].Len()+cache.records[2].Len(), sizeTarget/recordOverhead)
 	cache.StartFlush()
 	require.Zero(t, cache.ordered.Len()+len(cache.unordered[1]))
 	require.Len(t, collectPairs(cache.Scan, nil, nil, 2*keyCount), keyCount)
+}
+
+func TestNewKeysDisplaceNoKeyThatIsReadAgain(t *testing.T) {
+	const hotCount, capacity = 100, 250
+	base := &countingStore{Memory: NewMemory()}
+	cache, hotReadCount := NewCache(base, capacity*recordOverhead), 0
+	for number := range uint32(100 * hotCount) {
+		// A create reads its key before the flush.
+		key := binary.BigEndian.AppendUint32([]byte{1}, number)
+		cache.Set(key, nil)
+		cache.Get(key)
+		flushCache(cache, base)
+		base.readCount = 0
+		cache.Get([]byte{2, byte(number % hotCount)})
+		hotReadCount += base.readCount
+	}
+	require.Equal(t, hotCount, hotReadCount)
 }

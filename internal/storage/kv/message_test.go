@@ -69,7 +69,7 @@ func TestReadsKeepABoundedNumberOfMessages(t *testing.T) {
 		require.NotNil(t, Load[metapb.Timestamp](cache, key))
 	}
 	decodedCount := 0
-	for current := range cache.records.All() {
+	for current := range cache.records[0].All() {
 		if current.message != nil {
 			decodedCount++
 		}

@@ -1,6 +1,9 @@
 package kv
 
-import "bytes"
+import "slices"
+
+// keyBlockSize is the bytes that Rows allocates at once for keys.
+const keyBlockSize = 2 << 10
 
 // RowOwner keeps the content of some keys in its own memory, and reads them from the store only before its first write.
 type RowOwner interface {
@@ -9,7 +12,11 @@ type RowOwner interface {
 }
 
 // Rows are writes that bypass the records of a Cache.
-type Rows struct{ pairs []pair }
+type Rows struct {
+	pairs []pair
+	// freeBlock is the empty remainder of the current block of keys.
+	freeBlock []byte
+}
 
 // Set copies key and keeps value, which must not be nil or be modified afterwards.
 func (rows *Rows) Set(key, value []byte) { rows.add(key, content{value: value}) }
@@ -21,7 +28,11 @@ func (rows *Rows) Put(key []byte, message Message) { rows.add(key, content{messa
 func (rows *Rows) Delete(key []byte) { rows.add(key, content{}) }
 
 func (rows *Rows) add(key []byte, next content) {
-	rows.pairs = append(rows.pairs, pair{key: bytes.Clone(key), content: next})
+	if cap(rows.freeBlock) < len(key) {
+		rows.freeBlock = make([]byte, 0, keyBlockSize)
+	}
+	rows.freeBlock = append(rows.freeBlock, key...)
+	rows.pairs, rows.freeBlock = append(rows.pairs, pair{key: slices.Clip(rows.freeBlock), content: next}), rows.freeBlock[len(key):]
 }
 
 // Defer calls owner when the next flush starts, or at once if store is no Cache. It suits keys that change often and are soon deleted.
@@ -37,10 +48,11 @@ func Defer(store Writer, owner RowOwner) {
 }
 
 func (cache *Cache) takeDeferredRows() (rows Rows) {
+	rows.pairs = make([]pair, 0, cache.lastRowCount+cache.lastRowCount/4)
 	for _, owner := range cache.rowOwners {
 		owner.WriteRows(&rows)
 	}
 	clear(cache.rowOwners)
-	cache.rowOwners = cache.rowOwners[:0]
+	cache.rowOwners, cache.lastRowCount = cache.rowOwners[:0], len(rows.pairs)
 	return rows
 }

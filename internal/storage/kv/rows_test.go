@@ -60,3 +60,26 @@ func TestCacheAgreesWithMemoryWhileAFlushFinishesInSteps(t *testing.T) {
 		}
 	}
 }
+
+// rangeOwner deletes rowCount keys in each flush.
+type rangeOwner struct{ rowCount int }
+
+func (owner *rangeOwner) WriteRows(rows *Rows) {
+	for number := range owner.rowCount {
+		rows.Delete([]byte{byte(number >> 8), byte(number)})
+	}
+}
+
+func TestDeferredRowsShareAllocations(t *testing.T) {
+	base, owner := &countingStore{Memory: NewMemory()}, &rangeOwner{rowCount: 4096}
+	cache := NewCache(base, 0)
+	var flush Flush
+	require.Less(t, testing.AllocsPerRun(3, func() {
+		Defer(cache, owner)
+		flush = cache.StartFlush()
+	}), 10.0)
+	for number, row := range flush.rows.pairs {
+		require.Equal(t, []byte{byte(number >> 8), byte(number)}, row.key)
+	}
+	require.Len(t, flush.rows.pairs, owner.rowCount)
+}

@@ -23,6 +23,9 @@ type claim struct {
 	isChanged bool
 }
 
+// renameClaimCount covers two names, their listings and a file.
+const renameClaimCount = 5
+
 func (current claim) encode() *metapb.KeyClaim {
 	return &metapb.KeyClaim{Inode: uint64(current.key.Inode), Kind: uint32(current.key.Kind), Name: []byte(current.key.Name), IsChanged: current.isChanged}
 }

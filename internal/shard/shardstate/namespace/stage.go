@@ -78,6 +78,9 @@ func (s *stage) build(result *metapb.NamespaceResult) syscall.Errno {
 }
 
 func (s *stage) addClaims(claims ...claim) syscall.Errno {
+	if s.claims == nil {
+		s.claims = make([]claim, 0, renameClaimCount)
+	}
 	s.claims = append(s.claims, claims...)
 	if s.isResolving {
 		return 0
