@@ -16,3 +16,6 @@ func (version ClusterVersion) KeepsAbandonedLocks() bool { return version >= Clu
 
 // ReclaimsUnclaimedLocks reports whether a client can reclaim a lock that its ended session held under a write lease.
 func (version ClusterVersion) ReclaimsUnclaimedLocks() bool { return version >= ClusterVersion5 }
+
+// HasFailoverCoolDown reports whether a directory is delegated again soon after a failover or failback of its region's clients.
+func (version ClusterVersion) HasFailoverCoolDown() bool { return version >= ClusterVersion5 }

@@ -33,7 +33,7 @@ func TestYieldOfAContendedFileLeavesNoRecord(t *testing.T) {
 	store := kv.NewMemory()
 	delegations := LoadDelegations(store, isAlwaysActive, getLatestVersion)
 	delegations.DelegateFile(store, scopeFile, scopeDirectory, 1, 1, 10)
-	delegations.RecordContention(store, scopeFile, time.Now())
+	delegations.RecordContention(store, scopeFile, CoolDownTime, time.Now())
 	delegations = LoadDelegations(store, isAlwaysActive, getLatestVersion)
 	require.Equal(t, map[volume.InodeID]uint64{scopeFile: 10}, maps.Collect(delegations.AllContended()))
 	delegations.Yield(store, scopeFile, 10)
