@@ -142,6 +142,8 @@ Bugs:
 - [Lazy locks without false conflicts](lock-protocol.md)
 - [What a lock guards](lock-handover.md)
 - [Locks without the log](local-locks.md)
+- [Old locks without entries of their own](lock-markers.md)
+- [Lock delegations through a failback](lock-failback.md)
 - [Ending sessions and changing replicas](sessions-and-routing.md)
 - [When a shard leaves its replica, and where it goes](failover-routing.md)
 - [What programs saw of a failover](invisible-failover.md)

@@ -64,6 +64,8 @@ func (replica *Replica) Advance(now time.Time) {
 		replica.expireSubleases(now)
 		replica.expireWriteLeases(now)
 		replica.yieldDelegations(now)
+		replica.requestDueClaims(now)
+		replica.proposeLockMarkers(now)
 		replica.expirePeers(now)
 		replica.updateFailbackDeferral(now)
 		replica.detectSlowReplica(now)

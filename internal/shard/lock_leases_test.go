@@ -1,7 +1,10 @@
 package shard_test
 
 import (
+	"fmt"
+	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,5 +101,23 @@ func TestMalformedLockRequestsAreRefused(t *testing.T) {
 			request.GetAcquireWriteLease().LockKind = &kind
 			require.Nil(t, sim.awaitResponse(client.startRequest(request)).WriteLease, kind)
 		}
+	})
+}
+
+func TestIdleDelegationsShareTheirYields(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		const directoryCount = 20
+		parent, _, client, _ := sim.delegateDirectory(t)
+		startTime := time.Now()
+		for index := range directoryCount {
+			require.NotZero(t, client.enroll(client.makeDirectory(parent, fmt.Sprint(index))))
+		}
+		// The replica searches for idle scopes once per second.
+		maxEntryCount := int(time.Since(startTime)/time.Second) + 2
+		require.Less(t, maxEntryCount, directoryCount/2)
+		sim.advanceTime(time.Minute + 2*time.Second)
+		state, _ := sim.loadState()
+		require.Empty(t, maps.Collect(state.Delegations.All()))
+		require.LessOrEqual(t, sim.countEntries(func(entry *metapb.LogEntry) bool { return entry.GetYieldLocks() != nil }), maxEntryCount)
 	})
 }

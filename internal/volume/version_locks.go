@@ -19,3 +19,9 @@ func (version ClusterVersion) ReclaimsUnclaimedLocks() bool { return version >= 
 
 // HasFailoverCoolDown reports whether a directory is delegated again soon after a failover or failback of its region's clients.
 func (version ClusterVersion) HasFailoverCoolDown() bool { return version >= ClusterVersion5 }
+
+// HasLockMarkers reports whether a replica can log in batches which sessions have locks under its write leases.
+func (version ClusterVersion) HasLockMarkers() bool { return version >= ClusterVersion5 }
+
+// BatchesLockYields reports whether one entry can end several delegations.
+func (version ClusterVersion) BatchesLockYields() bool { return version >= ClusterVersion5 }

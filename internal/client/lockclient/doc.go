@@ -51,27 +51,31 @@
 // Event (effect):
 //
 //   - A mount's first lock in a shard: It enrolls the session, which takes N.
-//   - A lock is held for 250 ms, or another mount locks or changes the file while it is held: The mount claims the whole file in the
-//     log. Only then does kivo locks list it; before, it lists the write lease.
+//   - A lock is held for 250 ms: The mount reports it, and the replica logs a marker that keeps it reclaimable. It asks for claims of
+//     such locks at a fixed rate. Before cluster version 5, the mount claims at once.
+//   - Another mount locks or changes the file while it is held, or the replica asks: The mount claims the whole file in the log. Only
+//     then does kivo locks list it; before, it lists the write lease. An old lock is not claimed for other mounts' blocking requests
+//     of an exclusive lock on the whole file, which wait for its lease. A later request of such a mount waits with them.
 //   - The file has not been locked for 1 s, or another mount wants it while it is unlocked: The mount does the handover's commit, and
 //     returns the lease.
 //   - Another region locks a file of the directory: The replica recalls those leases and yields. That lock takes up to three more
 //     trips. The log grants all locks there until no other region has locked for 1 min.
+//   - Mounts of the directory's own region lock through another replica, or before their failback: The same, for 1 s.
 //   - A mount with a read-only certificate locks a file of the directory: It cannot enroll, so it counts as another region. Before
 //     cluster version 4, its lock in the delegate's region waits for the next item's yield.
 //   - No lock for 1 min: The replica yields.
-//   - A mount dies or is cut off: The files that it had locked within the last second can be neither locked, nor changed from its
-//     region, until its session ends, after up to 10 s. If another region asks for a lock in such a directory meanwhile, all first
+//   - A mount dies or is cut off: The files that it had locked within the last second, without a claim, can be neither locked, nor
+//     changed from its region, until its session ends, after up to 10 s. If another region asks for a lock in such a directory meanwhile, all first
 //     locks there wait that long.
 //   - The replica fails: Each enrolled mount claims its locks through another region and withdraws. Until all have, or their sessions
 //     have ended, first locks in that replica's directories wait: about 3 s after a crash, and 10 s if the region is cut off. Changes
 //     wait 3 s, as elsewhere.
 //
 // A lease with locks is never revoked, because only its holder knows whether a process has the lock. For the same reason the log
-// refuses a request on an empty lock table of a delegated directory. The next session reclaims a lock that was not yet claimed unless
+// refuses a request on an empty lock table of a delegated directory. The next session reclaims a lock without a claim or marker unless
 // the log or the same replica has granted the file since, or its scope has had another delegate, whose grants are unknown.
 // A shard has at most 4,096 delegated directories and 16,384 delegated files; the log serves the others.
-// model/lock_delegation.pml checks the protocol, and model/file_delegation.pml the choice of the scope.
+// model/lock_delegation.pml checks the protocol, model/file_delegation.pml the choice of the scope, and model/lock_marker.pml the markers.
 //
 // # The end of a session
 //

@@ -235,7 +235,8 @@ func (manager *Manager) IsPinned(inode volume.InodeID) bool {
 }
 
 // HandleRecall implements router.Config.OnWriteRecall.
-func (manager *Manager) HandleRecall(stream router.Stream, number uint64) {
+func (manager *Manager) HandleRecall(stream router.Stream, recall *metapb.WriteRecall) {
+	number := recall.GetId()
 	manager.mu.Lock()
 	recalled := manager.granted[leaseID{stream, number}]
 	manager.mu.Unlock()
@@ -244,7 +245,7 @@ func (manager *Manager) HandleRecall(stream router.Stream, number uint64) {
 		stream.Acknowledge(number)
 		return
 	}
-	manager.recall(recalled)
+	manager.recall(recalled, recall.GetDefersClaim())
 }
 
 // HandleVoid commits the changes under the leases that term covered, before their replica gives the files to others.
@@ -262,14 +263,19 @@ func (manager *Manager) recallIf(isMatch func(*Lease) bool) {
 	}
 	manager.mu.Unlock()
 	for _, granted := range matches {
-		manager.recall(granted)
+		manager.recall(granted, false)
 	}
 }
 
-func (manager *Manager) recall(recalled *Lease) {
+func (manager *Manager) recall(recalled *Lease, defersClaim bool) {
 	manager.mu.Lock()
-	if !recalled.isRecalled.Swap(true) {
+	// IsClaimRequested reads isClaimDeferred last.
+	isFirst := !recalled.IsRecalled()
+	wasDeferred := recalled.isClaimDeferred.Swap(isFirst && defersClaim)
+	if recalled.isRecalled.Store(true); isFirst {
 		recalled.recallTime = time.Now()
+	}
+	if isFirst || wasDeferred {
 		for _, pin := range recalled.pins {
 			go pin.onRecall()
 		}

@@ -966,7 +966,9 @@ type LockTable struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Holders []*LockHolder          `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
 	// In order of arrival.
-	Waiters       []*LockWaiter `protobuf:"bytes,2,rep,name=waiters,proto3" json:"waiters,omitempty"`
+	Waiters []*LockWaiter `protobuf:"bytes,2,rep,name=waiters,proto3" json:"waiters,omitempty"`
+	// Set only while there is no holder. Since cluster version 5.
+	Marker        *LockMarker `protobuf:"bytes,3,opt,name=marker,proto3" json:"marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1017,179 @@ func (x *LockTable) GetWaiters() []*LockWaiter {
 	return nil
 }
 
+func (x *LockTable) GetMarker() *LockMarker {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+// LockMarker says that a session has locked a file under the write lease with this token. The lease may have ended since.
+type LockMarker struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockMarker) Reset() {
+	*x = LockMarker{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockMarker) ProtoMessage() {}
+
+func (x *LockMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockMarker.ProtoReflect.Descriptor instead.
+func (*LockMarker) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LockMarker) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *LockMarker) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+// UpdateLockMarkers is a replica's batch of changes to the markers of its leases. Since cluster version 5.
+type UpdateLockMarkers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*LockMarkerChange    `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateLockMarkers) Reset() {
+	*x = UpdateLockMarkers{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateLockMarkers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateLockMarkers) ProtoMessage() {}
+
+func (x *UpdateLockMarkers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateLockMarkers.ProtoReflect.Descriptor instead.
+func (*UpdateLockMarkers) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UpdateLockMarkers) GetChanges() []*LockMarkerChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type LockMarkerChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Kind          LockKind               `protobuf:"varint,2,opt,name=kind,proto3,enum=kivo.meta.LockKind" json:"kind,omitempty"`
+	Marker        *LockMarker            `protobuf:"bytes,3,opt,name=marker,proto3" json:"marker,omitempty"`
+	IsRemoval     bool                   `protobuf:"varint,4,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockMarkerChange) Reset() {
+	*x = LockMarkerChange{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockMarkerChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockMarkerChange) ProtoMessage() {}
+
+func (x *LockMarkerChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockMarkerChange.ProtoReflect.Descriptor instead.
+func (*LockMarkerChange) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LockMarkerChange) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *LockMarkerChange) GetKind() LockKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LockKind_LOCK_KIND_FLOCK
+}
+
+func (x *LockMarkerChange) GetMarker() *LockMarker {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+func (x *LockMarkerChange) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
+}
+
 type LockHolder struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Session  uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1035,7 +1210,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1222,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1235,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockHolder) GetSession() uint64 {
@@ -1128,7 +1303,7 @@ type ReadOnlyBlocker struct {
 
 func (x *ReadOnlyBlocker) Reset() {
 	*x = ReadOnlyBlocker{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1315,7 @@ func (x *ReadOnlyBlocker) String() string {
 func (*ReadOnlyBlocker) ProtoMessage() {}
 
 func (x *ReadOnlyBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1328,7 @@ func (x *ReadOnlyBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyBlocker.ProtoReflect.Descriptor instead.
 func (*ReadOnlyBlocker) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadOnlyBlocker) GetSession() uint64 {
@@ -1210,7 +1385,7 @@ type LockDelegation struct {
 
 func (x *LockDelegation) Reset() {
 	*x = LockDelegation{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1397,7 @@ func (x *LockDelegation) String() string {
 func (*LockDelegation) ProtoMessage() {}
 
 func (x *LockDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1410,7 @@ func (x *LockDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockDelegation.ProtoReflect.Descriptor instead.
 func (*LockDelegation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockDelegation) GetRegion() uint32 {
@@ -1299,7 +1474,7 @@ type LockEnrollment struct {
 
 func (x *LockEnrollment) Reset() {
 	*x = LockEnrollment{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1486,7 @@ func (x *LockEnrollment) String() string {
 func (*LockEnrollment) ProtoMessage() {}
 
 func (x *LockEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1499,7 @@ func (x *LockEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEnrollment.ProtoReflect.Descriptor instead.
 func (*LockEnrollment) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockEnrollment) GetRegion() uint32 {
@@ -1350,16 +1525,18 @@ func (x *LockEnrollment) GetIndex() uint64 {
 
 // YieldLocks ends the delegation of a directory that began at index.
 type YieldLocks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Scope         uint64                 `protobuf:"fixed64,1,opt,name=scope,proto3" json:"scope,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Scope uint64                 `protobuf:"fixed64,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Further scopes, whose own lists are ignored. Since cluster version 5.
+	Others        []*YieldLocks `protobuf:"bytes,3,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *YieldLocks) Reset() {
 	*x = YieldLocks{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1548,7 @@ func (x *YieldLocks) String() string {
 func (*YieldLocks) ProtoMessage() {}
 
 func (x *YieldLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1561,7 @@ func (x *YieldLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLocks.ProtoReflect.Descriptor instead.
 func (*YieldLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *YieldLocks) GetScope() uint64 {
@@ -1401,6 +1578,13 @@ func (x *YieldLocks) GetIndex() uint64 {
 	return 0
 }
 
+func (x *YieldLocks) GetOthers() []*YieldLocks {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
 // InodeLocks is one entry of a listing.
 type InodeLocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1413,7 +1597,7 @@ type InodeLocks struct {
 
 func (x *InodeLocks) Reset() {
 	*x = InodeLocks{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1609,7 @@ func (x *InodeLocks) String() string {
 func (*InodeLocks) ProtoMessage() {}
 
 func (x *InodeLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1622,7 @@ func (x *InodeLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeLocks.ProtoReflect.Descriptor instead.
 func (*InodeLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InodeLocks) GetInode() uint64 {
@@ -1545,10 +1729,23 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\tLockEvent\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12'\n" +
-	"\x04view\x18\x03 \x01(\v2\x13.kivo.meta.LockViewR\x04view\"m\n" +
+	"\x04view\x18\x03 \x01(\v2\x13.kivo.meta.LockViewR\x04view\"\x9c\x01\n" +
 	"\tLockTable\x12/\n" +
 	"\aholders\x18\x01 \x03(\v2\x15.kivo.meta.LockHolderR\aholders\x12/\n" +
-	"\awaiters\x18\x02 \x03(\v2\x15.kivo.meta.LockWaiterR\awaiters\"\x8f\x02\n" +
+	"\awaiters\x18\x02 \x03(\v2\x15.kivo.meta.LockWaiterR\awaiters\x12-\n" +
+	"\x06marker\x18\x03 \x01(\v2\x15.kivo.meta.LockMarkerR\x06marker\"<\n" +
+	"\n" +
+	"LockMarker\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"J\n" +
+	"\x11UpdateLockMarkers\x125\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.kivo.meta.LockMarkerChangeR\achanges\"\x9f\x01\n" +
+	"\x10LockMarkerChange\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12-\n" +
+	"\x06marker\x18\x03 \x01(\v2\x15.kivo.meta.LockMarkerR\x06marker\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x04 \x01(\bR\tisRemoval\"\x8f\x02\n" +
 	"\n" +
 	"LockHolder\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
@@ -1584,11 +1781,12 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"8\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"g\n" +
 	"\n" +
 	"YieldLocks\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\x06R\x05scope\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"w\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12-\n" +
+	"\x06others\x18\x03 \x03(\v2\x15.kivo.meta.YieldLocksR\x06others\"w\n" +
 	"\n" +
 	"InodeLocks\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
@@ -1616,7 +1814,7 @@ func file_internal_pb_metapb_lock_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_lock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_pb_metapb_lock_proto_goTypes = []any{
 	(LockKind)(0),              // 0: kivo.meta.LockKind
 	(LockMode)(0),              // 1: kivo.meta.LockMode
@@ -1631,12 +1829,15 @@ var file_internal_pb_metapb_lock_proto_goTypes = []any{
 	(*LockResult)(nil),         // 10: kivo.meta.LockResult
 	(*LockEvent)(nil),          // 11: kivo.meta.LockEvent
 	(*LockTable)(nil),          // 12: kivo.meta.LockTable
-	(*LockHolder)(nil),         // 13: kivo.meta.LockHolder
-	(*ReadOnlyBlocker)(nil),    // 14: kivo.meta.ReadOnlyBlocker
-	(*LockDelegation)(nil),     // 15: kivo.meta.LockDelegation
-	(*LockEnrollment)(nil),     // 16: kivo.meta.LockEnrollment
-	(*YieldLocks)(nil),         // 17: kivo.meta.YieldLocks
-	(*InodeLocks)(nil),         // 18: kivo.meta.InodeLocks
+	(*LockMarker)(nil),         // 13: kivo.meta.LockMarker
+	(*UpdateLockMarkers)(nil),  // 14: kivo.meta.UpdateLockMarkers
+	(*LockMarkerChange)(nil),   // 15: kivo.meta.LockMarkerChange
+	(*LockHolder)(nil),         // 16: kivo.meta.LockHolder
+	(*ReadOnlyBlocker)(nil),    // 17: kivo.meta.ReadOnlyBlocker
+	(*LockDelegation)(nil),     // 18: kivo.meta.LockDelegation
+	(*LockEnrollment)(nil),     // 19: kivo.meta.LockEnrollment
+	(*YieldLocks)(nil),         // 20: kivo.meta.YieldLocks
+	(*InodeLocks)(nil),         // 21: kivo.meta.InodeLocks
 }
 var file_internal_pb_metapb_lock_proto_depIdxs = []int32{
 	1,  // 0: kivo.meta.LockRange.mode:type_name -> kivo.meta.LockMode
@@ -1655,16 +1856,21 @@ var file_internal_pb_metapb_lock_proto_depIdxs = []int32{
 	9,  // 13: kivo.meta.LockResult.view:type_name -> kivo.meta.LockView
 	0,  // 14: kivo.meta.LockEvent.kind:type_name -> kivo.meta.LockKind
 	9,  // 15: kivo.meta.LockEvent.view:type_name -> kivo.meta.LockView
-	13, // 16: kivo.meta.LockTable.holders:type_name -> kivo.meta.LockHolder
+	16, // 16: kivo.meta.LockTable.holders:type_name -> kivo.meta.LockHolder
 	4,  // 17: kivo.meta.LockTable.waiters:type_name -> kivo.meta.LockWaiter
-	2,  // 18: kivo.meta.LockHolder.ranges:type_name -> kivo.meta.LockRange
-	0,  // 19: kivo.meta.InodeLocks.kind:type_name -> kivo.meta.LockKind
-	12, // 20: kivo.meta.InodeLocks.table:type_name -> kivo.meta.LockTable
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 18: kivo.meta.LockTable.marker:type_name -> kivo.meta.LockMarker
+	15, // 19: kivo.meta.UpdateLockMarkers.changes:type_name -> kivo.meta.LockMarkerChange
+	0,  // 20: kivo.meta.LockMarkerChange.kind:type_name -> kivo.meta.LockKind
+	13, // 21: kivo.meta.LockMarkerChange.marker:type_name -> kivo.meta.LockMarker
+	2,  // 22: kivo.meta.LockHolder.ranges:type_name -> kivo.meta.LockRange
+	20, // 23: kivo.meta.YieldLocks.others:type_name -> kivo.meta.YieldLocks
+	0,  // 24: kivo.meta.InodeLocks.kind:type_name -> kivo.meta.LockKind
+	12, // 25: kivo.meta.InodeLocks.table:type_name -> kivo.meta.LockTable
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_lock_proto_init() }
@@ -1678,7 +1884,7 @@ func file_internal_pb_metapb_lock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_lock_proto_rawDesc), len(file_internal_pb_metapb_lock_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,6 +96,8 @@ type ClientFrame struct {
 	Region *uint32 `protobuf:"varint,5,opt,name=region,proto3,oneof" json:"region,omitempty"`
 	// Unless 0: the HeartbeatReply.node_clock from which no leader may append a namespace operation of this stream. The highest one counts.
 	AppendDeadline uint64 `protobuf:"varint,6,opt,name=append_deadline,json=appendDeadline,proto3" json:"append_deadline,omitempty"`
+	// IDs of write leases under which a lock has been held for 250 ms.
+	HeldLockLeases []uint64 `protobuf:"varint,7,rep,packed,name=held_lock_leases,json=heldLockLeases,proto3" json:"held_lock_leases,omitempty"`
 	// The session of a tenant sends each grant once per stream, no later than its first use.
 	RangeGrants   []*InodeRangeGrant `protobuf:"bytes,50,rep,name=range_grants,json=rangeGrants,proto3" json:"range_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -172,6 +174,13 @@ func (x *ClientFrame) GetAppendDeadline() uint64 {
 		return x.AppendDeadline
 	}
 	return 0
+}
+
+func (x *ClientFrame) GetHeldLockLeases() []uint64 {
+	if x != nil {
+		return x.HeldLockLeases
+	}
+	return nil
 }
 
 func (x *ClientFrame) GetRangeGrants() []*InodeRangeGrant {
@@ -2437,14 +2446,15 @@ var File_internal_pb_metapb_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a\x1einternal/pb/metapb/watch.proto\x1a$internal/pb/metapb/write_lease.proto\"\xf1\x02\n" +
+	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a\x1einternal/pb/metapb/watch.proto\x1a$internal/pb/metapb/write_lease.proto\"\x9b\x03\n" +
 	"\vClientFrame\x12/\n" +
 	"\x06attach\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x06attach\x12.\n" +
 	"\brequests\x18\x02 \x03(\v2\x12.kivo.meta.RequestR\brequests\x12=\n" +
 	"\x1aacknowledged_invalidations\x18\x03 \x03(\x04R\x19acknowledgedInvalidations\x122\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x14.kivo.meta.HeartbeatR\theartbeat\x12\x1b\n" +
 	"\x06region\x18\x05 \x01(\rH\x00R\x06region\x88\x01\x01\x12'\n" +
-	"\x0fappend_deadline\x18\x06 \x01(\x04R\x0eappendDeadline\x12=\n" +
+	"\x0fappend_deadline\x18\x06 \x01(\x04R\x0eappendDeadline\x12(\n" +
+	"\x10held_lock_leases\x18\a \x03(\x04R\x0eheldLockLeases\x12=\n" +
 	"\frange_grants\x182 \x03(\v2\x1a.kivo.meta.InodeRangeGrantR\vrangeGrantsB\t\n" +
 	"\a_region\"C\n" +
 	"\vServerFrame\x124\n" +

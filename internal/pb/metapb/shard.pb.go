@@ -164,6 +164,9 @@ type LogEntry struct {
 	// The proposer's proof for the unclaimed_session of the lock operation. It grants no lease with locks on the file while the
 	// operation can apply. Set from cluster version 5 on.
 	UnclaimedLockProof *UnclaimedLockProof `protobuf:"bytes,46,opt,name=unclaimed_lock_proof,json=unclaimedLockProof,proto3" json:"unclaimed_lock_proof,omitempty"`
+	// The proposer is the delegate of the file of the lock operation, and has no lease with its locks, while its LockMarker names
+	// this purged session. Set from cluster version 5 on.
+	AbandonedMarkerSession uint64 `protobuf:"varint,47,opt,name=abandoned_marker_session,json=abandonedMarkerSession,proto3" json:"abandoned_marker_session,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LogEntry_Operation
@@ -176,6 +179,7 @@ type LogEntry struct {
 	//	*LogEntry_Failback
 	//	*LogEntry_AcquireWriteRight
 	//	*LogEntry_YieldLocks
+	//	*LogEntry_UpdateLockMarkers
 	Kind isLogEntry_Kind `protobuf_oneof:"kind"`
 	// The index of the entry at which the operation was first blocked, or 0. Ignored before cluster version 5.
 	FirstBlockedIndex uint64 `protobuf:"varint,50,opt,name=first_blocked_index,json=firstBlockedIndex,proto3" json:"first_blocked_index,omitempty"`
@@ -290,6 +294,13 @@ func (x *LogEntry) GetUnclaimedLockProof() *UnclaimedLockProof {
 	return nil
 }
 
+func (x *LogEntry) GetAbandonedMarkerSession() uint64 {
+	if x != nil {
+		return x.AbandonedMarkerSession
+	}
+	return 0
+}
+
 func (x *LogEntry) GetKind() isLogEntry_Kind {
 	if x != nil {
 		return x.Kind
@@ -387,6 +398,15 @@ func (x *LogEntry) GetYieldLocks() *YieldLocks {
 	return nil
 }
 
+func (x *LogEntry) GetUpdateLockMarkers() *UpdateLockMarkers {
+	if x != nil {
+		if x, ok := x.Kind.(*LogEntry_UpdateLockMarkers); ok {
+			return x.UpdateLockMarkers
+		}
+	}
+	return nil
+}
+
 func (x *LogEntry) GetFirstBlockedIndex() uint64 {
 	if x != nil {
 		return x.FirstBlockedIndex
@@ -438,6 +458,10 @@ type LogEntry_YieldLocks struct {
 	YieldLocks *YieldLocks `protobuf:"bytes,14,opt,name=yield_locks,json=yieldLocks,proto3,oneof"`
 }
 
+type LogEntry_UpdateLockMarkers struct {
+	UpdateLockMarkers *UpdateLockMarkers `protobuf:"bytes,48,opt,name=update_lock_markers,json=updateLockMarkers,proto3,oneof"`
+}
+
 func (*LogEntry_Operation) isLogEntry_Kind() {}
 
 func (*LogEntry_Command) isLogEntry_Kind() {}
@@ -457,6 +481,8 @@ func (*LogEntry_Failback) isLogEntry_Kind() {}
 func (*LogEntry_AcquireWriteRight) isLogEntry_Kind() {}
 
 func (*LogEntry_YieldLocks) isLogEntry_Kind() {}
+
+func (*LogEntry_UpdateLockMarkers) isLogEntry_Kind() {}
 
 // UploadConfirmation is a session's ConfirmUpload. Repeating it changes nothing, so no result is stored.
 type UploadConfirmation struct {
@@ -2857,7 +2883,7 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\xea\b\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a!internal/pb/metapb/snapshot.proto\x1a\x1finternal/pb/metapb/tenant.proto\x1a$internal/pb/metapb/write_lease.proto\"\xf4\t\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2869,7 +2895,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x14upload_confirmations\x18\x15 \x03(\v2\x1d.kivo.meta.UploadConfirmationR\x13uploadConfirmations\x12*\n" +
 	"\x11queues_if_blocked\x18\x1e \x01(\bR\x0fqueuesIfBlocked\x128\n" +
 	"\x18requests_file_delegation\x18- \x01(\bR\x16requestsFileDelegation\x12O\n" +
-	"\x14unclaimed_lock_proof\x18. \x01(\v2\x1d.kivo.meta.UnclaimedLockProofR\x12unclaimedLockProof\x124\n" +
+	"\x14unclaimed_lock_proof\x18. \x01(\v2\x1d.kivo.meta.UnclaimedLockProofR\x12unclaimedLockProof\x128\n" +
+	"\x18abandoned_marker_session\x18/ \x01(\x04R\x16abandonedMarkerSession\x124\n" +
 	"\toperation\x18\x05 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12.\n" +
 	"\acommand\x18\x06 \x01(\v2\x12.kivo.meta.CommandH\x00R\acommand\x12.\n" +
 	"\aacquire\x18\a \x01(\v2\x12.kivo.meta.AcquireH\x00R\aacquire\x127\n" +
@@ -2883,7 +2910,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\bfailback\x18\f \x01(\v2\x13.kivo.meta.FailbackH\x00R\bfailback\x12N\n" +
 	"\x13acquire_write_right\x18\r \x01(\v2\x1c.kivo.meta.AcquireWriteRightH\x00R\x11acquireWriteRight\x128\n" +
 	"\vyield_locks\x18\x0e \x01(\v2\x15.kivo.meta.YieldLocksH\x00R\n" +
-	"yieldLocks\x12.\n" +
+	"yieldLocks\x12N\n" +
+	"\x13update_lock_markers\x180 \x01(\v2\x1c.kivo.meta.UpdateLockMarkersH\x00R\x11updateLockMarkers\x12.\n" +
 	"\x13first_blocked_index\x182 \x01(\x04R\x11firstBlockedIndexB\x06\n" +
 	"\x04kindB\x10\n" +
 	"\x0e_client_region\"`\n" +
@@ -3154,19 +3182,20 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*Operation)(nil),              // 39: kivo.meta.Operation
 	(*AcquireWriteRight)(nil),      // 40: kivo.meta.AcquireWriteRight
 	(*YieldLocks)(nil),             // 41: kivo.meta.YieldLocks
-	(*ConfirmUpload)(nil),          // 42: kivo.meta.ConfirmUpload
-	(*NamespaceCommand)(nil),       // 43: kivo.meta.NamespaceCommand
-	(*SnapshotCommand)(nil),        // 44: kivo.meta.SnapshotCommand
-	(*TenantCommand)(nil),          // 45: kivo.meta.TenantCommand
-	(*NamespaceCommandResult)(nil), // 46: kivo.meta.NamespaceCommandResult
-	(*SnapshotResult)(nil),         // 47: kivo.meta.SnapshotResult
-	(*TenantResult)(nil),           // 48: kivo.meta.TenantResult
-	(*Key)(nil),                    // 49: kivo.meta.Key
-	(*Lookup)(nil),                 // 50: kivo.meta.Lookup
-	(*TenantRowsRequest)(nil),      // 51: kivo.meta.TenantRowsRequest
-	(*ListWriteLeasesRequest)(nil), // 52: kivo.meta.ListWriteLeasesRequest
-	(*TenantRows)(nil),             // 53: kivo.meta.TenantRows
-	(*WriteLeaseListing)(nil),      // 54: kivo.meta.WriteLeaseListing
+	(*UpdateLockMarkers)(nil),      // 42: kivo.meta.UpdateLockMarkers
+	(*ConfirmUpload)(nil),          // 43: kivo.meta.ConfirmUpload
+	(*NamespaceCommand)(nil),       // 44: kivo.meta.NamespaceCommand
+	(*SnapshotCommand)(nil),        // 45: kivo.meta.SnapshotCommand
+	(*TenantCommand)(nil),          // 46: kivo.meta.TenantCommand
+	(*NamespaceCommandResult)(nil), // 47: kivo.meta.NamespaceCommandResult
+	(*SnapshotResult)(nil),         // 48: kivo.meta.SnapshotResult
+	(*TenantResult)(nil),           // 49: kivo.meta.TenantResult
+	(*Key)(nil),                    // 50: kivo.meta.Key
+	(*Lookup)(nil),                 // 51: kivo.meta.Lookup
+	(*TenantRowsRequest)(nil),      // 52: kivo.meta.TenantRowsRequest
+	(*ListWriteLeasesRequest)(nil), // 53: kivo.meta.ListWriteLeasesRequest
+	(*TenantRows)(nil),             // 54: kivo.meta.TenantRows
+	(*WriteLeaseListing)(nil),      // 55: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.LogEntry.upload_confirmations:type_name -> kivo.meta.UploadConfirmation
@@ -3181,63 +3210,64 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	15, // 9: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
 	40, // 10: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
 	41, // 11: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
-	42, // 12: kivo.meta.UploadConfirmation.upload:type_name -> kivo.meta.ConfirmUpload
-	43, // 13: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
-	5,  // 14: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
-	5,  // 15: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
-	20, // 16: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	44, // 17: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
-	45, // 18: kivo.meta.Command.tenant:type_name -> kivo.meta.TenantCommand
-	46, // 19: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	47, // 20: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
-	48, // 21: kivo.meta.CommandResult.tenant:type_name -> kivo.meta.TenantResult
-	4,  // 22: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	49, // 23: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	50, // 24: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	9,  // 25: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
-	49, // 26: kivo.meta.Acquire.pinned_keys:type_name -> kivo.meta.Key
-	0,  // 27: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
-	9,  // 28: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
-	49, // 29: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	49, // 30: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
-	17, // 31: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	18, // 32: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
-	1,  // 33: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
-	19, // 34: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
-	22, // 35: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	19, // 36: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	25, // 37: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
-	26, // 38: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
-	19, // 39: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	9,  // 40: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
-	29, // 41: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	35, // 42: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	36, // 43: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	37, // 44: kivo.meta.Activity.client_delays:type_name -> kivo.meta.ClientDelay
-	29, // 45: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	7,  // 46: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	21, // 47: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	28, // 48: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	24, // 49: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	51, // 50: kivo.meta.Shards.ListTenantRows:input_type -> kivo.meta.TenantRowsRequest
-	30, // 51: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	31, // 52: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	33, // 53: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	52, // 54: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	6,  // 55: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	23, // 56: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	29, // 57: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	27, // 58: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	53, // 59: kivo.meta.Shards.ListTenantRows:output_type -> kivo.meta.TenantRows
-	32, // 60: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	32, // 61: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	34, // 62: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	54, // 63: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	55, // [55:64] is the sub-list for method output_type
-	46, // [46:55] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	42, // 12: kivo.meta.LogEntry.update_lock_markers:type_name -> kivo.meta.UpdateLockMarkers
+	43, // 13: kivo.meta.UploadConfirmation.upload:type_name -> kivo.meta.ConfirmUpload
+	44, // 14: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	5,  // 15: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
+	5,  // 16: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
+	20, // 17: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
+	45, // 18: kivo.meta.Command.snapshot:type_name -> kivo.meta.SnapshotCommand
+	46, // 19: kivo.meta.Command.tenant:type_name -> kivo.meta.TenantCommand
+	47, // 20: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	48, // 21: kivo.meta.CommandResult.snapshot:type_name -> kivo.meta.SnapshotResult
+	49, // 22: kivo.meta.CommandResult.tenant:type_name -> kivo.meta.TenantResult
+	4,  // 23: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
+	50, // 24: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	51, // 25: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	9,  // 26: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
+	50, // 27: kivo.meta.Acquire.pinned_keys:type_name -> kivo.meta.Key
+	0,  // 28: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
+	9,  // 29: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
+	50, // 30: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	50, // 31: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	17, // 32: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
+	18, // 33: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
+	1,  // 34: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	19, // 35: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
+	22, // 36: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	19, // 37: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	25, // 38: kivo.meta.PrefetchRequest.tree:type_name -> kivo.meta.TreePrefetch
+	26, // 39: kivo.meta.TreePrefetch.publications:type_name -> kivo.meta.Publication
+	19, // 40: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	9,  // 41: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	29, // 42: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	35, // 43: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	36, // 44: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	37, // 45: kivo.meta.Activity.client_delays:type_name -> kivo.meta.ClientDelay
+	29, // 46: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	7,  // 47: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	21, // 48: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	28, // 49: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	24, // 50: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	52, // 51: kivo.meta.Shards.ListTenantRows:input_type -> kivo.meta.TenantRowsRequest
+	30, // 52: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	31, // 53: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	33, // 54: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	53, // 55: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	6,  // 56: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	23, // 57: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	29, // 58: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	27, // 59: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	54, // 60: kivo.meta.Shards.ListTenantRows:output_type -> kivo.meta.TenantRows
+	32, // 61: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	32, // 62: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	34, // 63: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	55, // 64: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	56, // [56:65] is the sub-list for method output_type
+	47, // [47:56] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -3262,6 +3292,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*LogEntry_Failback)(nil),
 		(*LogEntry_AcquireWriteRight)(nil),
 		(*LogEntry_YieldLocks)(nil),
+		(*LogEntry_UpdateLockMarkers)(nil),
 	}
 	file_internal_pb_metapb_shard_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Namespace)(nil),

@@ -35,6 +35,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.QueuesIfBlocked = m.QueuesIfBlocked
 	r.RequestsFileDelegation = m.RequestsFileDelegation
 	r.UnclaimedLockProof = m.UnclaimedLockProof.CloneVT()
+	r.AbandonedMarkerSession = m.AbandonedMarkerSession
 	r.FirstBlockedIndex = m.FirstBlockedIndex
 	if rhs := m.ClientRegion; rhs != nil {
 		tmpVal := *rhs
@@ -148,6 +149,15 @@ func (m *LogEntry_YieldLocks) CloneVT() isLogEntry_Kind {
 	}
 	r := new(LogEntry_YieldLocks)
 	r.YieldLocks = m.YieldLocks.CloneVT()
+	return r
+}
+
+func (m *LogEntry_UpdateLockMarkers) CloneVT() isLogEntry_Kind {
+	if m == nil {
+		return (*LogEntry_UpdateLockMarkers)(nil)
+	}
+	r := new(LogEntry_UpdateLockMarkers)
+	r.UpdateLockMarkers = m.UpdateLockMarkers.CloneVT()
 	return r
 }
 
@@ -1123,6 +1133,13 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.AbandonedMarkerSession != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedMarkerSession))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.UnclaimedLockProof != nil {
 		size, err := m.UnclaimedLockProof.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1449,6 +1466,33 @@ func (m *LogEntry_YieldLocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x72
+	}
+	return len(dAtA) - i, nil
+}
+func (m *LogEntry_UpdateLockMarkers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LogEntry_UpdateLockMarkers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UpdateLockMarkers != nil {
+		size, err := m.UpdateLockMarkers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x82
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -3800,6 +3844,9 @@ func (m *LogEntry) SizeVT() (n int) {
 		l = m.UnclaimedLockProof.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AbandonedMarkerSession != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbandonedMarkerSession))
+	}
 	if m.FirstBlockedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstBlockedIndex))
 	}
@@ -3944,6 +3991,20 @@ func (m *LogEntry_YieldLocks) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
+	}
+	return n
+}
+func (m *LogEntry_UpdateLockMarkers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UpdateLockMarkers != nil {
+		l = m.UpdateLockMarkers.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
 	}
 	return n
 }
@@ -5511,6 +5572,66 @@ func (m *LogEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			if err := m.UnclaimedLockProof.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedMarkerSession", wireType)
+			}
+			m.AbandonedMarkerSession = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedMarkerSession |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 48:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateLockMarkers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*LogEntry_UpdateLockMarkers); ok {
+				if err := oneof.UpdateLockMarkers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UpdateLockMarkers{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &LogEntry_UpdateLockMarkers{UpdateLockMarkers: v}
 			}
 			iNdEx = postIndex
 		case 50:

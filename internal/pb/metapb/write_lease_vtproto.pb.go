@@ -27,6 +27,7 @@ func (m *AcquireWriteLease) CloneVT() *AcquireWriteLease {
 	r := new(AcquireWriteLease)
 	r.Inode = m.Inode
 	r.Mode = m.Mode
+	r.WaitsForUnlock = m.WaitsForUnlock
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -55,6 +56,7 @@ func (m *WriteLease) CloneVT() *WriteLease {
 	r.Id = m.Id
 	r.Token = m.Token
 	r.LockEnrollment = m.LockEnrollment
+	r.SupportsLockMarker = m.SupportsLockMarker
 	r.Allowance = m.Allowance.CloneVT()
 	r.IsNearSizeLimit = m.IsNearSizeLimit
 	if len(m.unknownFields) > 0 {
@@ -74,6 +76,7 @@ func (m *WriteRecall) CloneVT() *WriteRecall {
 	}
 	r := new(WriteRecall)
 	r.Id = m.Id
+	r.DefersClaim = m.DefersClaim
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -257,6 +260,16 @@ func (m *AcquireWriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitsForUnlock {
+		i--
+		if m.WaitsForUnlock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.LockKind != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LockKind))
 		i--
@@ -337,6 +350,16 @@ func (m *WriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.SupportsLockMarker {
+		i--
+		if m.SupportsLockMarker {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.LockEnrollment != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockEnrollment))
 		i--
@@ -384,6 +407,16 @@ func (m *WriteRecall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DefersClaim {
+		i--
+		if m.DefersClaim {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
@@ -783,6 +816,9 @@ func (m *AcquireWriteLease) SizeVT() (n int) {
 	if m.LockKind != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LockKind))
 	}
+	if m.WaitsForUnlock {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -801,6 +837,9 @@ func (m *WriteLease) SizeVT() (n int) {
 	}
 	if m.LockEnrollment != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockEnrollment))
+	}
+	if m.SupportsLockMarker {
+		n += 2
 	}
 	if m.Allowance != nil {
 		l = m.Allowance.SizeVT()
@@ -821,6 +860,9 @@ func (m *WriteRecall) SizeVT() (n int) {
 	_ = l
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
+	}
+	if m.DefersClaim {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1082,6 +1124,26 @@ func (m *AcquireWriteLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.LockKind = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForUnlock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForUnlock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1198,6 +1260,26 @@ func (m *WriteLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsLockMarker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsLockMarker = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Allowance", wireType)
@@ -1332,6 +1414,26 @@ func (m *WriteRecall) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersClaim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersClaim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

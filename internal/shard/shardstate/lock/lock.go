@@ -43,6 +43,9 @@ type Context struct {
 	IsDelegated, IsEnrolled bool
 	// UnclaimedMode is the result of Delegations.GetUnclaimedMode for the operation.
 	UnclaimedMode lockrange.Mode
+	// IsPurged is needed only for a table with a marker. AbandonedMarkerSession is that of the entry.
+	IsPurged               func(volume.SessionID) bool
+	AbandonedMarkerSession volume.SessionID
 }
 
 // Apply executes operation for session, which has not been fenced.
@@ -51,6 +54,7 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 		return &metapb.LockResult{Error: err.Error()}
 	}
 	table := loadTable(store, tableID{volume.InodeID(operation.GetInode()), operation.GetKind()})
+	table.replaceAbandonedMarker(ctx, operation)
 	isEmpty := len(table.holders) == 0
 	actor := table.ensureHolder(session)
 	actor.clientID, actor.isReadOnly = operation.GetClientId(), operation.GetIsReadOnly() && ctx.Version.BoundsReadOnlyLocks()
@@ -58,7 +62,12 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 	if operation.GetClaim() != lockrange.None && ctx.IsEnrolled {
 		table.claim(actor, lockrange.WholeFile(operation.GetClaim()))
 	}
-	table.reclaim(actor, lockrange.DecodeAll(operation.GetReclaims()), ctx.Version >= volume.ClusterVersion3 && operation.GetIsReclaimPartial(), ctx.UnclaimedMode)
+	var unclaimedSession volume.SessionID
+	if ctx.Version.HasLockMarkers() {
+		unclaimedSession = volume.SessionID(operation.GetUnclaimedSession())
+	}
+	isPartial := ctx.Version >= volume.ClusterVersion3 && operation.GetIsReclaimPartial()
+	table.reclaim(actor, lockrange.DecodeAll(operation.GetReclaims()), isPartial, unclaimedSession, ctx.UnclaimedMode)
 	for _, downgrade := range operation.GetDowngrades() {
 		actor.ranges.Lower(lockrange.Decode(downgrade))
 		actor.isOverdue = false
@@ -111,8 +120,8 @@ func PurgeSession(ctx Context, store kv.Writer, session volume.SessionID) {
 // RemoveInode deletes the locks of an inode that no session has open.
 func RemoveInode(store kv.Writer, inode volume.InodeID) {
 	for _, kind := range posix.LockKinds {
-		if table := loadTable(store, tableID{inode, kind}); len(table.holders) > 0 {
-			table.holders, table.waiters = nil, nil
+		if table := loadTable(store, tableID{inode, kind}); len(table.holders) > 0 || table.marker != nil {
+			table.holders, table.waiters, table.marker = nil, nil, nil
 			saveTable(store, table)
 		}
 		for _, mode := range []lockrange.Mode{lockrange.Shared, lockrange.Exclusive} {

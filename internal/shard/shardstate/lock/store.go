@@ -47,6 +47,8 @@ func appendTableID(key []byte, id tableID) []byte {
 	return append(binary.BigEndian.AppendUint64(key, uint64(id.inode)), byte(id.kind))
 }
 
+func encodeTableKey(id tableID) []byte { return appendTableID([]byte{tablePrefix}, id) }
+
 func decodeTableID(encoded []byte) tableID {
 	return tableID{volume.InodeID(binary.BigEndian.Uint64(encoded)), metapb.LockKind(encoded[8])}
 }
@@ -80,12 +82,6 @@ func incrementCounter(store kv.Writer, key byte) uint64 {
 	return count
 }
 
-// HasTable reports whether any session holds, awaits or can reclaim a lock of this kind on inode.
-func HasTable(store kv.Reader, inode volume.InodeID, kind metapb.LockKind) bool {
-	_, isFound := store.Get(appendTableID([]byte{tablePrefix}, tableID{inode, kind}))
-	return isFound
-}
-
 // HasWaiters reports whether any session awaits a lock of this kind on inode.
 func HasWaiters(store kv.Reader, inode volume.InodeID, kind metapb.LockKind) bool {
 	return len(loadTable(store, tableID{inode, kind}).waiters) > 0
@@ -93,8 +89,8 @@ func HasWaiters(store kv.Reader, inode volume.InodeID, kind metapb.LockKind) boo
 
 func loadTable(store kv.Reader, id tableID) *table {
 	stored := &metapb.LockTable{}
-	kv.GetMessage(store, appendTableID([]byte{tablePrefix}, id), stored)
-	loaded := &table{id: id, waiters: stored.GetWaiters(), indexedSessions: make(map[volume.SessionID]bool)}
+	kv.GetMessage(store, encodeTableKey(id), stored)
+	loaded := &table{id: id, waiters: stored.GetWaiters(), marker: stored.GetMarker(), indexedSessions: make(map[volume.SessionID]bool)}
 	for _, message := range stored.GetHolders() {
 		session := volume.SessionID(message.GetSession())
 		loaded.holders = append(loaded.holders, &holder{
@@ -144,8 +140,10 @@ func saveTable(store kv.Writer, table *table) (version uint64) {
 		store.Delete(appendTableID([]byte{blockerPrefix}, table.id))
 	}
 
-	key := appendTableID([]byte{tablePrefix}, table.id)
 	if len(stored.Holders) == 0 {
+		stored.Marker = table.marker
+	}
+	if key := encodeTableKey(table.id); len(stored.Holders) == 0 && stored.Marker == nil {
 		store.Delete(key)
 	} else {
 		kv.SetMessage(store, key, stored)

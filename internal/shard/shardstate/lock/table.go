@@ -23,6 +23,8 @@ type table struct {
 	id      tableID
 	holders []*holder
 	waiters []*metapb.LockWaiter
+	// marker is dropped when the table is stored with a holder.
+	marker *metapb.LockMarker
 	// indexedSessions had an index key when the table was loaded.
 	indexedSessions map[volume.SessionID]bool
 	// hadReadOnlyBlocker is set if the table had a key with blockerPrefix when it was loaded.
@@ -99,8 +101,8 @@ func (table *table) countRanges() int {
 }
 
 // reclaim needs no conflict check: a conflicting grant would have erased the abandoned range.
-// The client's ended session also counts as having held the whole file in unclaimedMode.
-func (table *table) reclaim(actor *holder, ranges []lockrange.Range, isPartial bool, unclaimedMode lockrange.Mode) {
+// The client's ended session, unclaimedSession, also counts as having held the whole file in unclaimedMode.
+func (table *table) reclaim(actor *holder, ranges []lockrange.Range, isPartial bool, unclaimedSession volume.SessionID, unclaimedMode lockrange.Mode) {
 	if len(ranges) == 0 {
 		return
 	}
@@ -109,7 +111,7 @@ func (table *table) reclaim(actor *holder, ranges []lockrange.Range, isPartial b
 		abandoned.Raise(unclaimed)
 	}
 	for _, holder := range table.holders {
-		if holder.isAbandoned && holder.clientID == actor.clientID {
+		if holder.isAbandoned && (holder.clientID == actor.clientID || holder.session == unclaimedSession) {
 			for _, held := range holder.ranges {
 				abandoned.Raise(held)
 			}
