@@ -131,7 +131,9 @@ type CreateSnapshotRequest struct {
 	// Random, not 0, and equal in the retries of a request. It becomes the nonce of the snapshot's ID.
 	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Set between nodes, for Command.start_index.
-	StartIndex    uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	StartIndex uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// Set between nodes, for Command.caller.
+	Caller        *Caller `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *CreateSnapshotRequest) GetStartIndex() uint64 {
 		return x.StartIndex
 	}
 	return 0
+}
+
+func (x *CreateSnapshotRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 // SnapshotAttempt is the outcome of one attempt of the control leader.
@@ -695,14 +704,15 @@ var File_internal_pb_controlpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"$internal/pb/controlpb/snapshot.proto\x12\fkivo.control\x1a!internal/pb/metapb/snapshot.proto\"N\n" +
+	"$internal/pb/controlpb/snapshot.proto\x12\fkivo.control\x1a\"internal/pb/controlpb/access.proto\x1a!internal/pb/metapb/snapshot.proto\"N\n" +
 	"\x14ListSnapshotsRequest\x126\n" +
-	"\x17includes_retained_sizes\x18\x01 \x01(\bR\x15includesRetainedSizes\"b\n" +
+	"\x17includes_retained_sizes\x18\x01 \x01(\bR\x15includesRetainedSizes\"\x90\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vstart_index\x18\x03 \x01(\x04R\n" +
-	"startIndex\"u\n" +
+	"startIndex\x12,\n" +
+	"\x06caller\x18\x04 \x01(\v2\x14.kivo.control.CallerR\x06caller\"u\n" +
 	"\x0fSnapshotAttempt\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.kivo.control.SnapshotRecordR\x06record\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
@@ -783,34 +793,36 @@ var file_internal_pb_controlpb_snapshot_proto_goTypes = []any{
 	(*SnapshotList)(nil),          // 6: kivo.control.SnapshotList
 	(*SnapshotChange)(nil),        // 7: kivo.control.SnapshotChange
 	(*SnapshotTransition)(nil),    // 8: kivo.control.SnapshotTransition
-	(*metapb.SnapshotID)(nil),     // 9: kivo.meta.SnapshotID
+	(*Caller)(nil),                // 9: kivo.control.Caller
+	(*metapb.SnapshotID)(nil),     // 10: kivo.meta.SnapshotID
 }
 var file_internal_pb_controlpb_snapshot_proto_depIdxs = []int32{
-	4,  // 0: kivo.control.SnapshotAttempt.record:type_name -> kivo.control.SnapshotRecord
-	9,  // 1: kivo.control.SnapshotRecord.id:type_name -> kivo.meta.SnapshotID
-	0,  // 2: kivo.control.SnapshotRecord.state:type_name -> kivo.control.SnapshotState
-	4,  // 3: kivo.control.SnapshotList.snapshots:type_name -> kivo.control.SnapshotRecord
-	5,  // 4: kivo.control.SnapshotList.schedules:type_name -> kivo.control.SnapshotSchedule
-	4,  // 5: kivo.control.SnapshotChange.allocate:type_name -> kivo.control.SnapshotRecord
-	8,  // 6: kivo.control.SnapshotChange.transition:type_name -> kivo.control.SnapshotTransition
-	9,  // 7: kivo.control.SnapshotChange.delete:type_name -> kivo.meta.SnapshotID
-	5,  // 8: kivo.control.SnapshotChange.set_schedule:type_name -> kivo.control.SnapshotSchedule
-	9,  // 9: kivo.control.SnapshotTransition.id:type_name -> kivo.meta.SnapshotID
-	0,  // 10: kivo.control.SnapshotTransition.expected_state:type_name -> kivo.control.SnapshotState
-	0,  // 11: kivo.control.SnapshotTransition.state:type_name -> kivo.control.SnapshotState
-	1,  // 12: kivo.control.Snapshots.ListSnapshots:input_type -> kivo.control.ListSnapshotsRequest
-	2,  // 13: kivo.control.Snapshots.CreateSnapshot:input_type -> kivo.control.CreateSnapshotRequest
-	9,  // 14: kivo.control.Snapshots.DeleteSnapshot:input_type -> kivo.meta.SnapshotID
-	5,  // 15: kivo.control.Snapshots.SetSchedule:input_type -> kivo.control.SnapshotSchedule
-	6,  // 16: kivo.control.Snapshots.ListSnapshots:output_type -> kivo.control.SnapshotList
-	4,  // 17: kivo.control.Snapshots.CreateSnapshot:output_type -> kivo.control.SnapshotRecord
-	6,  // 18: kivo.control.Snapshots.DeleteSnapshot:output_type -> kivo.control.SnapshotList
-	6,  // 19: kivo.control.Snapshots.SetSchedule:output_type -> kivo.control.SnapshotList
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 0: kivo.control.CreateSnapshotRequest.caller:type_name -> kivo.control.Caller
+	4,  // 1: kivo.control.SnapshotAttempt.record:type_name -> kivo.control.SnapshotRecord
+	10, // 2: kivo.control.SnapshotRecord.id:type_name -> kivo.meta.SnapshotID
+	0,  // 3: kivo.control.SnapshotRecord.state:type_name -> kivo.control.SnapshotState
+	4,  // 4: kivo.control.SnapshotList.snapshots:type_name -> kivo.control.SnapshotRecord
+	5,  // 5: kivo.control.SnapshotList.schedules:type_name -> kivo.control.SnapshotSchedule
+	4,  // 6: kivo.control.SnapshotChange.allocate:type_name -> kivo.control.SnapshotRecord
+	8,  // 7: kivo.control.SnapshotChange.transition:type_name -> kivo.control.SnapshotTransition
+	10, // 8: kivo.control.SnapshotChange.delete:type_name -> kivo.meta.SnapshotID
+	5,  // 9: kivo.control.SnapshotChange.set_schedule:type_name -> kivo.control.SnapshotSchedule
+	10, // 10: kivo.control.SnapshotTransition.id:type_name -> kivo.meta.SnapshotID
+	0,  // 11: kivo.control.SnapshotTransition.expected_state:type_name -> kivo.control.SnapshotState
+	0,  // 12: kivo.control.SnapshotTransition.state:type_name -> kivo.control.SnapshotState
+	1,  // 13: kivo.control.Snapshots.ListSnapshots:input_type -> kivo.control.ListSnapshotsRequest
+	2,  // 14: kivo.control.Snapshots.CreateSnapshot:input_type -> kivo.control.CreateSnapshotRequest
+	10, // 15: kivo.control.Snapshots.DeleteSnapshot:input_type -> kivo.meta.SnapshotID
+	5,  // 16: kivo.control.Snapshots.SetSchedule:input_type -> kivo.control.SnapshotSchedule
+	6,  // 17: kivo.control.Snapshots.ListSnapshots:output_type -> kivo.control.SnapshotList
+	4,  // 18: kivo.control.Snapshots.CreateSnapshot:output_type -> kivo.control.SnapshotRecord
+	6,  // 19: kivo.control.Snapshots.DeleteSnapshot:output_type -> kivo.control.SnapshotList
+	6,  // 20: kivo.control.Snapshots.SetSchedule:output_type -> kivo.control.SnapshotList
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_snapshot_proto_init() }
@@ -818,6 +830,7 @@ func file_internal_pb_controlpb_snapshot_proto_init() {
 	if File_internal_pb_controlpb_snapshot_proto != nil {
 		return
 	}
+	file_internal_pb_controlpb_access_proto_init()
 	file_internal_pb_controlpb_snapshot_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_pb_controlpb_snapshot_proto_msgTypes[6].OneofWrappers = []any{
 		(*SnapshotChange_Allocate)(nil),
