@@ -386,6 +386,7 @@ Bugs:
 - [Backups](backups.md)
 - [Tenants and quotas](tenants.md)
 - [An overwrite in a full tenant emptied the file](bug-overwrite-in-full-tenant.md)
+- [A partial or interrupted overwrite in a full tenant lost bytes](bug-partial-overwrite-in-full-tenant.md)
 - [Truncating an open log freed no quota](bug-truncation-of-open-log-frees-no-quota.md)
 - [A truncated file grew back beyond the quota](bug-truncated-file-regrows-beyond-quota.md)
 - [Open: truncations that keep or free the wrong quota](bug-open-truncations-under-quota.md)

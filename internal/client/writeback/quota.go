@@ -121,10 +121,11 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 	if quota.size >= quota.reservedSize {
 		quota.reservedSize = 0
 	}
+	orphanedSize := requested.trackOverwriteLocked(quota.size, lease.Session())
 	if requested.reservesSize && file.getFirstLocked() == nil {
 		quota.reservedSize = max(quota.reservedSize, quota.size)
 	}
-	charge := quotaCharge{quota.account, size - min(size, max(quota.size, quota.reservedSize))}
+	charge := quotaCharge{quota.account, size - min(size, max(quota.size, quota.reservedSize, orphanedSize))}
 	file.table.quotas.mu.Lock()
 	defer file.table.quotas.mu.Unlock()
 	if charge.size > 0 && !requested.isAtomic && !isAdmitted && charge.account.pendingSize+charge.size > charge.account.allowance {

@@ -10,10 +10,13 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 )
 
-// A descriptor that empties a file of a tenant, or starts a large append, has the shard reserve the quota for what follows;
+// A descriptor that starts to overwrite a file of a tenant, or starts a large append, has the shard reserve the quota for what follows;
 // see metapb.SizeReservation. The reservation lasts until the release of that descriptor, and not only until a flush,
 // because a shell closes its first descriptor of a redirection before the program writes.
 // A descriptor holds only the reservation that it has asked for: once the shard has ended that, it prolongs no later one.
+//
+// The shard ends a reservation with its session, but the descriptor outlives that, and the previous bytes are gone. So it may then
+// buffer up to the reserved size without an allowance. The usage can exceed the limit by that much, once for each such descriptor.
 
 // reservationRetryDelay follows a failure to submit the end of a reservation.
 const reservationRetryDelay = time.Second
@@ -40,6 +43,36 @@ func (descriptor *Descriptor) holdReservationLocked() uint64 {
 	reservation.holders[descriptor], descriptor.hasRequestedReservation = reservation.requestCount, true
 	return reservation.requestCount
 }
+
+// trackOverwriteLocked precedes the change of a tenant's file of fileSize bytes in session. It sets reservesSize if the change starts an overwrite.
+// It returns the size that an earlier session had reserved for the change's descriptor, or 0.
+func (requested *change) trackOverwriteLocked(fileSize uint64, session *router.Session) (orphanedSize uint64) {
+	descriptor := requested.descriptor
+	if descriptor == nil {
+		return 0
+	}
+	// A truncation after the descriptor's own writes trims their result, as a database does. It must free the quota while that stays open.
+	if requested.isTruncation && requested.end < fileSize && !descriptor.hasAddedBytes {
+		requested.reservesSize = true
+	}
+	if size := descriptor.overwriteSize.Load(); fileSize < size {
+		if descriptor.overwriteSession != session {
+			return size
+		}
+	} else if requested.reservesSize {
+		descriptor.overwriteSize.Store(fileSize)
+		descriptor.overwriteSession = session
+	} else if size != 0 {
+		descriptor.overwriteSize.Store(0)
+	}
+	return 0
+}
+
+// GetOverwriteSize returns the size up to which the descriptor may fill its file again, or 0. It never waits.
+func (descriptor *Descriptor) GetOverwriteSize() uint64 { return descriptor.overwriteSize.Load() }
+
+// InheritOverwrite continues the overwrite of a client that has died. size is that client's last result of GetOverwriteSize.
+func (descriptor *Descriptor) InheritOverwrite(size uint64) { descriptor.overwriteSize.Store(size) }
 
 // removeFormerHoldersLocked follows a reply to answered that shows no reservation.
 func (file *File) removeFormerHoldersLocked(answered *commit) {

@@ -1,0 +1,36 @@
+"""In a full tenant, a descriptor that has written its file cannot replace the file's tail.
+
+Trigger: the limit is below the usage. A program updates a header, truncates the file after it, and 5 s later writes as many bytes as it has removed.
+Promise: a quota refuses only growth, so an overwrite of the same size succeeds.
+Expected: the file has its previous size. With --control, the truncation precedes the update of the header.
+"""
+
+import contextlib
+import os
+import time
+
+from devcluster import DevCluster, PromiseBroken, run_script
+
+HEADER, FILE_SIZE = b"header", 4 << 20
+
+
+def check(is_control: bool) -> None:
+    with DevCluster("--shards", "1") as cluster:
+        directory = cluster.east / "blog"
+        directory.mkdir()
+        (directory / "image").write_bytes(b"o" * FILE_SIZE)
+        (directory / "archive").write_bytes(b"a" * (3 * FILE_SIZE))
+        cluster.run_kivo("quota", "set", "/blog", "--size", "8MiB")
+        with contextlib.suppress(OSError), open(directory / "image", "r+b", buffering=0) as file:
+            if is_control:
+                file.truncate(len(HEADER))
+            file.write(HEADER)
+            file.truncate()
+            os.fsync(file.fileno())
+            time.sleep(5)  # The shard gives up the freed share.
+            file.write(bytes(FILE_SIZE - len(HEADER)))
+        if (size := (cluster.west / "blog/image").stat().st_size) != FILE_SIZE:
+            raise PromiseBroken(f"an overwrite that leaves {FILE_SIZE} bytes", f"{size} bytes")
+
+
+run_script(check)
