@@ -27,8 +27,10 @@ Two earlier pairs of the last two builds, on shared cores and without the last t
 **Over ten minutes.** `BenchmarkApplyPeak` generates that mix. Before the last three changes, its reads per entry rose to 0.10 as the cache filled, and stayed there from the third minute to the tenth.
 The time was 17 to 27 µs on a busy machine, without a trend.
 
+**On a cluster.** One run with a surge of three times the peak gave no usable rate, because the host was oversubscribed. In its profile, reads of Pebble were 0.08 s of the nodes' 55 s, against 3.0 of 53 before.
+
 **What failed.** Dropping the records of tables that had never been read seemed free, since the state keeps leases and write rights in its own memory. But a fresh replica
 had not read an extent either while the session files were created, and later read 34,000 of them from Pebble instead of 9,000.
 
-**What is left.** The profile is flat, and most of it is misses of the processor's caches: hash tables and maps are about a quarter, allocation a seventh, and no function of Kivo is above 3%.
+**What is left.** The profile is flat, and most of it is misses of the processor's caches: hash tables and maps are about a quarter, allocation a seventh, and no other function of Kivo is above 3%.
 On a replica with clients, answers and recalls add about a third. A much lower figure needs fewer entries per request, or a state that reads can use without the mutex.

@@ -24,7 +24,7 @@ These are CPU seconds of the three nodes in 10 s of the surge, from one run each
 | Before | 3.0 | 3.8 | 1.4 |
 | After | 0.4 | 2.6 | 2.6 |
 
-**Cost.** The collector scans more records. A node with one busy shard now uses the memory that it used only with many. The start of a larger flush holds the mutex longer:
+**Cost.** The collector scans more records. A node can now use the whole budget with any number of shards. With the defaults that is 512 MiB, of which 16 shards used 256. The start of a larger flush holds the mutex longer:
 the longest took 7 ms in the replay, against 5.
 
 **Not chosen.**
