@@ -25,6 +25,9 @@ Lock operations per second in that run, with [markers](lock-markers.md), on 12 c
 | Only the first cause fixed | 10 | 20 to 70 | 1,300 | 1,300 |
 | Both | 10 | 20 to 70 | 1,300 | 10 to 60 |
 
+After `-disturbance partition` and `pause`, about 1,400 operations/s lasted for 6 to 8 s too, and then fell below 60. Neither run recovered in time:
+the first took 11 s, and the second, in which the host took 21 core-seconds, over 25 s.
+
 **Remaining cost.** The log grants the locks while the region's clients are split between two replicas, and until the failback. A delegate other than the owner would need an entry for each file's write right.
 One client that stays with another replica and locks less often than once per second now causes a yield each time, instead of one cool-down.
 
