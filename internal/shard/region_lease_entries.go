@@ -94,6 +94,7 @@ func (replica *Replica) observeRegionLease(entry *appliedEntry) {
 	switch kind := entry.Kind.(type) {
 	case *metapb.LogEntry_Join:
 		replica.regionLease.observeRenewal(volume.Region(entry.Region), entry.precedesStart, entry.now)
+		replica.regionLease.joinTimes[entry.Region] = time.Unix(0, entry.UnixNanoseconds)
 		replica.progress.await(entry.index)
 	case *metapb.LogEntry_Renew:
 		replica.regionLease.observeRenewal(volume.Region(entry.Region), entry.precedesStart, entry.now)

@@ -96,6 +96,8 @@ func TestLeasesRunOutWhileRestartedReplicasApplyTheirLogs(t *testing.T) {
 			member.isApplyPaused = false
 		}
 		require.Less(t, client.execute(newAppend(file)).duration, time.Second)
+		sim.advanceTime(time.Second)
+		require.Equal(t, europe, sim.getOwner(file), "regions that start together fail back at once")
 	})
 }
 
