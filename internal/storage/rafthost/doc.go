@@ -6,7 +6,8 @@
 // Path under metadata/ (content):
 //
 //   - log/: Pebble, synced: the entries and votes of all groups. One sync covers every write that is waiting.
-//   - state/: Pebble without a WAL: each group's state and applied index. It is flushed after 100,000 entries or 5 minutes at most.
+//   - state/: Pebble without a WAL: each group's state and applied index. It is flushed after 100,000 entries, 30,000
+//     of one group, or 5 minutes at most.
 //   - staging/: snapshots being received.
 //   - quarantine/: corrupt stores, until the node has rebuilt them.
 //

@@ -265,6 +265,22 @@ func TestLogIsTruncatedOnlyAfterTheStateIsFlushed(t *testing.T) {
 	})
 }
 
+func TestBusyGroupIsFlushedBeforeItsReplayGetsLong(t *testing.T) {
+	options := clusterOptions{configure: func(config *Config) { config.Limits.FlushInterval, config.Limits.MemTableSize = time.Hour, 16<<20 }}
+	runCluster(t, options, func(t *testing.T, cluster *testCluster) {
+		const burstCount = 1000
+		group := cluster.getMachine(east, 0).group
+		for range maxUnflushedGroupEntryCount/burstCount + 1 {
+			for range burstCount {
+				require.NoError(t, group.Propose([]byte{1}))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(3 * truncationInterval)
+		require.Greater(t, cluster.getHost(west).store.readAppliedState(0, true).Index, uint64(maxUnflushedGroupEntryCount))
+	})
+}
+
 func TestReturningReplicaCatchesUpFromTheLog(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		cluster.losePower(0, europe)

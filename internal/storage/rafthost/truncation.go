@@ -14,6 +14,9 @@ const (
 	// maxUnflushedEntryCount bounds the entries that a restart applies again. Flushing
 	// by time alone would make an idle volume compact its base level over and over.
 	maxUnflushedEntryCount = 100000
+	// maxUnflushedGroupEntryCount is the same for one group, which applies on one core. That
+	// should take no longer than the region leases, for which a restarted shard waits anyway.
+	maxUnflushedGroupEntryCount = 30000
 )
 
 // runTruncation flushes the state, and tells the event loop how far each
@@ -29,12 +32,15 @@ func (host *Host) runTruncation(ctx context.Context) {
 		case <-ticker.C:
 		}
 		unflushedCount, isSpaceShort := uint64(0), disk.MeasureSpace(host.config.FileSystem, host.config.Directory).IsShort()
+		isFlushDue := time.Since(flushTime) >= host.config.Limits.FlushInterval
 		for _, status := range host.GetStatus().Groups {
 			durable := host.store.readAppliedState(status.ID, true)
-			unflushedCount += status.AppliedIndex - min(durable.Index, status.AppliedIndex)
+			groupCount := status.AppliedIndex - min(durable.Index, status.AppliedIndex)
+			unflushedCount += groupCount
+			isFlushDue = isFlushDue || groupCount > maxUnflushedGroupEntryCount || unflushedCount > maxUnflushedEntryCount
 			host.events.push(func(now time.Time) { host.node.TruncateLog(now, status.ID, durable, isSpaceShort) })
 		}
-		if unflushedCount > maxUnflushedEntryCount || time.Since(flushTime) >= host.config.Limits.FlushInterval {
+		if isFlushDue {
 			host.store.flushState(ctx)
 			flushTime = time.Now()
 			host.removeQuarantineIfRebuilt()
