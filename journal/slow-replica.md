@@ -35,13 +35,27 @@ before the start had been sent before it, so its timer now runs from the start. 
 withdrawn, and requests for locks wait meanwhile. Every entry other than a change of the namespace repeated all of them, with two reads of the store each. After a restart of all regions
 that took 3.5 of the 14.8 s of the replicas' workers, and 1.8 s of 8 in west alone. The requests now wait by scope. That this also slowed the replica at the peak is inferred.
 
+**The replay was long, and the first region to join then owned everything.** A node flushed its state after 100,000 entries of all groups, so a busy shard applied
+70,000 entries again in 4 s. It now also flushes after 30,000 of one group, and the expiry comes 4.0 s after the start. The cost of the more frequent flushes was not measured.
+Regions that join within 2 s of each other now fail back at once, instead of after 5 s, or 30 s in a backlog. That change was not timed alone.
+
+| All regions are killed for 2 s | Load | Requests per second afterwards | Recovery |
+|---|---|---|---|
+| Before | 4,950 | 1,990, and falling | none in 19 s |
+| With the timers of the leases | 4,950 | 2,780, and falling | none in 19 s |
+| With all of this, and [lock markers](lock-markers.md) and [their failback](lock-failback.md) | 3,450 | 3,700 to 5,700 from 5 s after the start | 17 s |
+
+The last row has a lower load, because other work on the machine had doubled the time of apply. So the rows do not compare, and none meets the goal of 10 s.
+In the last one the backlog falls steadily, at the rate that the shard's spare capacity allows.
+
 ## Tests
 
 `slow_replica_test.go`, `TestEntriesVisitNoLockRequestOfABlockedScope`, `TestOnlySlowReplicaReleasesItsLeaseUnderOverload`, `TestSlowReplicasKeepTheirLeasesUnderOverload`,
-`TestLeaderKeepsItsLeadershipWhileItWorksOffABacklog` and `TestLeasesRunOutWhileRestartedReplicasApplyTheirLogs`.
+`TestBusyGroupIsFlushedBeforeItsReplayGetsLong`, `TestLeaderKeepsItsLeadershipWhileItWorksOffABacklog` and `TestLeasesRunOutWhileRestartedReplicasApplyTheirLogs`.
 
 ## Cost and what remains
 
 - While a replica does not serve, its region's clients pay a round trip to the nearest region, and its node is not ready.
 - A replica that is slow while a peer is saturated or down still slows the shard.
-- A restart applies up to 100,000 entries again, which took 4 s.
+- After a power loss no shard serves writes for about 4 s, and the backlog of that time needs spare capacity.
+- A client host that gets no CPU time for seconds still loses its write leases or its session. By reading, a renewal waits for no shard and shares no connection with data.
