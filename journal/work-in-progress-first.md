@@ -39,3 +39,28 @@ an ordinary one, and shares an entry. Readers in all regions still learn at once
 **Cost.** After a refusal without any answer, 5,000 waiting requests take four ticks of 200 ms instead of one.
 
 **Test.** `TestResendsDoNotGrowWithTheBacklog`.
+
+## New locks
+
+**Problem.** Lookups yield only where the inbox is the bottleneck, which in a surge was at the leader. At the followers the window was: their inbox delay was 70 ms, and writes took 0.85 to 1.0 s.
+A lease for a lock needs no entry, so all were granted at once, and their writes waited for admission while they held locks and leases.
+
+**Decision.** A request for such a lease waits while more than one call of its own client awaits admission. One is started whenever an admission leaves at most one, and after 8 admissions in any case.
+A client with no waiting call gets twice as many at each tick. Other clients are not affected.
+
+| Simulated replicas that apply 1,000 entries/s; 2,000 locked updates/s for 6 s; virtual time | Longest hold of a lock | Last update ends after |
+|---|---|---|
+| Before | 6.1 s | 12.1 s |
+| After | 0.87 s | 12.1 s |
+
+One pair of runs of the hot shard had 0 expired write leases against 52, and 1.0 entries per request against 1.6. The host took much of the second run's time, so that proves no gain.
+
+**Not chosen.** These were reasoned, not built.
+
+- Deferring lookups instead would slow down local reads, and miss files whose names are cached.
+- One lease per admitted call of any kind: each create then adds one more lock in progress, until all are.
+- One queue for all clients would make an idle client's lock wait for another's bulk writes.
+
+**Cost.** After a backlog, a client's last 1,000 waiting locks take up to 10 ticks of 50 ms.
+
+**Tests.** `TestLocksWaitWhileTheirClientsWritesAwaitAdmission` and `TestLocksAreNotHeldLongerInABacklog`.

@@ -1,8 +1,11 @@
 package shard_test
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -143,5 +146,80 @@ func TestQueuedLookupsYieldToOtherCallsWithoutStarving(t *testing.T) {
 		sim.waitUntil("all calls are answered", func() bool { return len(answered) == 2*callCount })
 		earlyLookups := slices.DeleteFunc(answered[:callCount], func(current *call) bool { return current.request.GetLookup() == nil })
 		require.InDelta(t, callCount/(callsPerLookup+1), len(earlyLookups), 1)
+	})
+}
+
+func TestLocksWaitWhileTheirClientsWritesAwaitAdmission(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		const lockCount, waitingCount = 40, 80
+		directory, file, busy, idle := sim.delegateDirectory(t)
+		var files []uint64
+		for index := range lockCount + 1 {
+			files = append(files, busy.createFile(directory, strconv.Itoa(index)))
+		}
+		sim.advanceTime(4 * oneWayDelay)
+		sim.nodes[west].isApplyPaused = true
+		writes := busy.startAppends(file, maxWindowEntryCount+waitingCount)
+		var locks []*call
+		for _, locked := range files[:lockCount] {
+			locks = append(locks, busy.startRequest(newLockLeaseRequest(locked)))
+		}
+		require.NotZero(t, idle.execute(newLockLeaseRequest(files[lockCount])).response.WriteLease.LockEnrollment)
+		sim.advanceTime(4 * oneWayDelay)
+		require.Zero(t, countAnswered(locks))
+
+		sim.update(func() { sim.nodes[west].isApplyPaused, sim.nodes[west].maxBatchCount = false, waitingCount/2 })
+		sim.runStep()
+		require.InDelta(t, waitingCount/2/8, countAnswered(locks), 1, "one lock follows 8 admitted writes")
+		sim.awaitIndexes(writes)
+		for _, lock := range locks {
+			require.NotZero(t, sim.awaitResponse(lock).WriteLease.LockEnrollment)
+		}
+	})
+}
+
+func TestLocksAreNotHeldLongerInABacklog(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		const clientCount, updateCount, stepsPerUpdate = 20, 300, 2
+		directory, _, _, _ := sim.delegateDirectory(t)
+		files := map[*modelClient][]uint64{}
+		for range clientCount {
+			client := sim.connectClient(west)
+			require.NotZero(t, client.enroll(directory))
+			var creates []*metapb.Request
+			for range updateCount + 1 {
+				creates = append(creates, sim.newCreate(directory, fmt.Sprint(sim.lastInode)))
+				files[client] = append(files[client], sim.lastInode)
+			}
+			client.execute(newBatch(creates...))
+		}
+		// The replicas apply 1,000 entries per second, and are offered 2,000 updates.
+		for _, member := range sim.nodes {
+			sim.update(func() { member.maxBatchCount = 5 })
+		}
+		var holdTimes []time.Duration
+		startUpdate := func(client *modelClient, locked uint64) {
+			lock := client.startRequest(newLockLeaseRequest(locked))
+			startWrite := func() {
+				write := client.startAppends(files[client][updateCount], 1)[0]
+				write.onResponse = func() {
+					holdTimes = append(holdTimes, write.duration)
+					client.attachment.Acknowledge([]uint64{lock.response.WriteLease.Id})
+				}
+			}
+			if synctest.Wait(); lock.response != nil {
+				startWrite()
+			} else {
+				lock.onResponse = startWrite
+			}
+		}
+		for index := range updateCount {
+			for _, client := range sim.clients[len(sim.clients)-clientCount:] {
+				startUpdate(client, files[client][index])
+			}
+			sim.advanceTime(stepsPerUpdate * stepInterval)
+		}
+		sim.waitUntil("all updates have ended", func() bool { return len(holdTimes) == clientCount*updateCount })
+		require.Less(t, slices.Max(holdTimes), 1500*time.Millisecond, "the backlog reaches 3 s of virtual time")
 	})
 }

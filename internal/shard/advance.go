@@ -91,6 +91,7 @@ func (replica *Replica) Advance(now time.Time) {
 		replica.admitWaiting(now)
 	}
 	if due&triggerTick != 0 {
+		replica.resumeDeferredLocks(now)
 		replica.pruneTables(now)
 		replica.uploadConfirmations.observeTick()
 		replica.watches.observeTick(now)

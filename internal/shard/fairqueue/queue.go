@@ -30,6 +30,9 @@ type Flow[T any] struct {
 	credit int
 }
 
+// Len returns the number of items.
+func (flow *Flow[T]) Len() int { return len(flow.items) }
+
 type item[T any] struct {
 	value      T
 	size, work int
