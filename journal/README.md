@@ -37,6 +37,7 @@ To understand the design, start with [the release rule](release-rule.md), [hub-l
 - [Two needless lookups under the rename lock](rename-lookups.md)
 - [What a backlog costs each listing](backlog-listings.md)
 - [Stalls that fed each other at the start of a spool](spool-start.md)
+- [A backlog ended the retentions that kept its reads out of the log](retention-under-overload.md)
 - [A region's return stalled saves](region-return.md)
 - [Counting time in suspend](suspend.md)
 

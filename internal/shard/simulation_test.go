@@ -75,6 +75,8 @@ type node struct {
 	startIndex uint64
 	// isApplyPaused keeps the replica from learning of commits. isIsolated also drops all its messages.
 	isApplyPaused, isIsolated bool
+	// isSaturated makes the replica report no spare capacity. Virtual time would never make it busy.
+	isSaturated bool
 	// applyLag delays the entries that the replica applies.
 	applyLag time.Duration
 	// proposalDelay is added to the delay of the replica's next proposals.
@@ -157,6 +159,10 @@ func (member *node) Propose(data []byte) error {
 	sim := member.simulation
 	sim.mu.Lock()
 	defer sim.mu.Unlock()
+	if entry := (&metapb.LogEntry{}); member.isSaturated && entry.UnmarshalVT(data) == nil && entry.GetRenew() != nil {
+		entry.GetRenew().Progress.HasSpareCapacity = false
+		data, _ = entry.MarshalVT() // It has just been decoded.
+	}
 	term, delay := sim.term, oneWayDelay
 	if member.region == sim.leader {
 		delay = 0
@@ -175,6 +181,7 @@ func (member *node) sendProgress(progress *metapb.Progress) {
 	sim := member.simulation
 	sim.mu.Lock()
 	defer sim.mu.Unlock()
+	progress.HasSpareCapacity = progress.HasSpareCapacity && !member.isSaturated
 	for _, peer := range sim.nodes {
 		if peer != member && !member.isIsolated && !peer.isIsolated {
 			sim.scheduleLocked(oneWayDelay, func() { peer.replica.ReceiveProgress(progress) })

@@ -26,7 +26,7 @@
 //   - A subdirectory that is not quiet: is retained whole when a lookup leads there from a retained directory, with the credit of one
 //     read.
 //   - Return: when a write leaves the balance at 0, after 10 minutes without a read, or when the replica twice lags the others by over
-//     250 ms.
+//     250 ms. Lag counts, here and in a write's delay, only while another replica has spare capacity.
 //   - Damping: a retention that cost more than it saved doubles the threshold, up to 2,048. Three minutes undo one doubling, and a
 //     retention that pays undoes all.
 //
