@@ -29,4 +29,8 @@ One run each. **The host's speed differed between them**: before the surge an en
 | Worker preempted and runnable, ms in a trace of 1 s | 93 | 61 |
 | Requests completed per second of the surge | 6,900 | 10,700 |
 
+At a light load (`scripts/peak.py --clients 4 --churn 0 --warmup 10 --duration 20`), a save's p99 was 37 / 36 / 76 ms at `40fb06e0` and 37 / 37 / 78 at `95e24543`, which has other changes too.
+An earlier run of the latter, during which the host took 2.2 cores, had 67 / 58 / 98. The nodes used 1.38 cores in the first run and 1.62 in the second, for an unknown reason.
+In a profile of a light load, the new clock readings, histogram and indexes together were about 1% of the nodes' time.
+
 **Tests.** `TestUnlockWritesEachStreamOnce` and `TestOnlyIdleReplicaRunsEventsOnOtherGoroutines`.
