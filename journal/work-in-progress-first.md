@@ -64,3 +64,22 @@ One pair of runs of the hot shard had 0 expired write leases against 52, and 1.0
 **Cost.** After a backlog, a client's last 1,000 waiting locks take up to 10 ticks of 50 ms.
 
 **Tests.** `TestLocksWaitWhileTheirClientsWritesAwaitAdmission` and `TestLocksAreNotHeldLongerInABacklog`.
+
+## What a long surge still does
+
+The goal was over 90% of the highest rate during a minute at twice the capacity, and recovery within 30 s. **It is missed.** These are single runs of the hot shard's load at four times its rate, with nodes and
+clients on 12 cores of a busy virtual machine. Apply took about twice as long as when that machine was quiet, so compare only the entries per request. The later builds include other changes.
+
+| Build | Surge | Offered per second | Completed: mean; best 5 s | Entries per request | Lock operations per second | Recovery |
+|---|---|---|---|---|---|---|
+| `40fb06e0` | 25 s | 19,800 | 5,600; 7,500 | 2.22 | 3,900 to 7,800 | no verdict: slow before the surge |
+| With lookups last and shared confirmations | 25 s | 19,700 | 7,300; 10,800 | 1.28 | 180 to 6,100 | not in 20 s |
+| `9ba08a58`, with lock markers and deferred locks | 60 s | 19,800 | 7,100; 11,400 | 1.14 | 70 to 590, once 4,000 | not in 35 s |
+| `1f12b57c`, at 70% of the rates | 60 s | 13,800 | 8,100; 11,100 | 1.13 | 80 to 740, once 1,800 | not in 35 s; 2,800 of 64,000 requests were left after 40 s |
+
+No request failed, and at most 23 per second were shed in the last two runs. In the third, a follower's profile was flat after 45 s of surge, and showed no scan of a queue. What stands in the way:
+
+- **Both sides were out of cores.** The nodes used 6 of their 7 beside the proxy, and the clients 4.1 to 4.9 of 5. The replica's mutex was held 87% of the time, by work that ran for about 55%.
+- **The best rate is that of a lighter mix.** A client creates one file at a time, so a surge first completes mostly locked updates, while uploads fill its 64 slots. That is inferred from the latencies of the two kinds.
+- **The backlog is 64,000 requests, mostly uploads.** Draining it in 30 s needs 2,100 per second of spare capacity, and the mean was under 1,500.
+- **Every 10 to 15 s the rate fell by about a third** while the nodes' use of cores fell too. The suspected cause is garbage collection in the one process of all clients. That is not verified.
