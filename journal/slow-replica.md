@@ -22,6 +22,9 @@ With west running for 12% of the time, the shard completed 2,100 of 2,970 reques
 
 A peer has spare capacity if it keeps up and its mutex is idle for a third of the time. Calls are about 40% of its work, so it can then take a second region's clients.
 
+With the same load, west stopped serving 5 s after the onset. The shard then completed all 2,970 requests per second, and west's locked updates took 0.2 s. West served again
+6 s after the end. That build also had other changes, such as lock markers, and the first run was on shared cores.
+
 Two first versions were wrong. The lower of the last two finished measurements of the lag let a replica return when it was 60,000 entries behind, because a measurement
 finishes only when its entry applies. And a replica that applied nothing stopped serving too, although it cannot release its lease.
 
@@ -47,6 +50,8 @@ Regions that join within 2 s of each other now fail back at once, instead of aft
 
 The last row has a lower load, because other work on the machine had doubled the time of apply. So the rows do not compare, and none meets the goal of 10 s.
 In the last one the backlog falls steadily, at the rate that the shard's spare capacity allows.
+
+With the same build and load, the hub was cut off for 14 s. Europe's medians stayed below 0.6 s after its return, and all regions had recovered 6 s later.
 
 ## Tests
 
