@@ -95,6 +95,10 @@ func (replica *Replica) ObserveBusyTime(busyDuration, interval time.Duration) {
 	replica.slowReplica.observeBusyTime(busyDuration, interval)
 }
 
+func (replica *Replica) offersSpareCapacity() bool {
+	return replica.isServing() && replica.state.Version.HasSpareCapacityReports() && replica.slowReplica.hasSpareCapacity(replica.retention.lag.GetLatestLag())
+}
+
 func (replica *Replica) getPeerCapacity(now time.Time) peerCapacity {
 	peers, liveCount, spareCount := &replica.progress.peers, 0, 0
 	for region := range volume.AllRegions.Without(replica.Region).All() {
