@@ -25,6 +25,8 @@ A peer has spare capacity if it keeps up and its mutex is idle for a third of th
 With the same load, west stopped serving 5 s after the onset. The shard then completed all 2,970 requests per second, and west's locked updates took 0.2 s. West served again
 6 s after the end. That build also had other changes, such as lock markers, and the first run was on shared cores.
 
+With all replicas saturated by three times the peak for 15 s, none stopped serving, no lease expired and no leadership moved.
+
 Two first versions were wrong. The lower of the last two finished measurements of the lag let a replica return when it was 60,000 entries behind, because a measurement
 finishes only when its entry applies. And a replica that applied nothing stopped serving too, although it cannot release its lease.
 
