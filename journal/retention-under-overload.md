@@ -19,3 +19,6 @@ A peer of version 4 reports none, so a replica whose peers are both of that vers
 The first pair shows no gain in throughput. Its load generator was saturated, probably because each waiting consumer kept its whole listing in the one heap. In the second pair a consumer keeps only the three names that it will try.
 
 **What failed.** Raising the limit of the lag to 5 s left 6,800 ordered reads and 50 returns, because each write was still charged with the lag.
+
+**Still open.** With the batched markers of local locks as well, that load stayed at 1.39 entries per request, but had 11,700 requests in progress 20 s after the surge. The host took 89 core-seconds from that run, the load generator
+used 4.6 of its 5 cores, and the nodes ended below their usual load. About 8,000 jobs were queued by then, and listing and decoding them took a tenth of the generator's CPU time, without garbage collection.

@@ -26,6 +26,11 @@ each claim met a dead holder. Deliveries also leased their jobs until then, for 
 
 All three only withhold leases. Their cost is a request to the local replica for each `stat` of a file that is under a minute old, in a directory that several mounts change and list.
 
+**A stall without any fault.** Runs of 90 and 168 mounts still began with a stall of 1.1 s or more. A trace showed two mounts claiming the very first job. `cur` was quiet, so both kernels cached the absence of the target. The winner's
+change recalled that name from the loser, whose `rename` held the directory's lock while it waited for the winner. Only the kernel's timeout of 1 s ended that cycle, and every listing waited meanwhile. Creates already got no timeout for that reason,
+and now renames get none either (`TestTargetOfARenameGetsNoTimeout`). With 90 mounts on a busy host, the delivery p99 of the first second fell from 1,057 / 1,114 / 705 ms in one run to at most 170 / 326 / 307 in two.
+With 168 mounts on 12 reserved cores, which offered only the peak's spool requests and some locked updates for 45 s with `--churn 3m` and no warm-up, it fell from 1,389 / 1,269 / 1,220 to 232 / 286 / 312 ms for the whole run (one run each).
+
 **What remains** is the first stall, of up to 3 s, if a mount dies while it has the listing of the idle spool.
 
 **Rejected.** A longer period for queues would also withhold leases after a directory has really become quiet. Recalling the jobs' leases when a directory becomes a queue is not needed, because few are left to recall.

@@ -43,7 +43,7 @@ A mount that had listed the spool before it became a queue still counted as scan
 A test reproduces that stall; the runs below precede the fix, so that it was their stall is inferred.
 
 **Still open.** Jobs are leased until a directory has had 32 removals, and again after 2 s without a change. With 21 mounts that were all killed
-after 12 s on average, stalls therefore led to further stalls in one of two runs, with a delivery p99 of 9 s.
+after 12 s on average, stalls therefore led to further stalls in one of two runs, with a delivery p99 of 9 s. That was [fixed later](spool-start.md).
 
 ## What fed the backlog
 

@@ -172,6 +172,11 @@ func (call SystemCall) isRingRead(threadID uint32) bool {
 	return call.isRingWorker || call.IsKnown && call.Number == unix.SYS_IO_URING_ENTER || strings.Contains(ReadStack(threadID), " io_read+")
 }
 
+// IsCreateOrRename reports whether the call is known to be a rename, or to satisfy IsCreate.
+func (call SystemCall) IsCreateOrRename() bool {
+	return call.IsCreate() || call.IsKnown && call.MayBeRename()
+}
+
 // IsCreate reports whether the call is known to be an openat with O_CREAT.
 func (call SystemCall) IsCreate() bool {
 	return call.IsKnown && call.Number == unix.SYS_OPENAT && call.Arguments[2]&unix.O_CREAT != 0
