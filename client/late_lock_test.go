@@ -50,7 +50,7 @@ func (c *testClient) exhaustClaimsByAge() {
 	time.Sleep(time.Second)
 }
 
-// A backlog delays the read under each lock, and so makes updates of one file overlap. The sleep has the same effect on the locks.
+// A backlog delays the read under each lock. The sleep has the same effect on the locks. None has a waiter, which would need the log.
 func TestLateLockedUpdatesAddLockEntriesAtAFixedRate(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const fileCount, delay = 600, time.Second
@@ -70,9 +70,8 @@ func TestLateLockedUpdatesAddLockEntriesAtAFixedRate(t *testing.T) {
 					assert.Equal(t, []error{nil, nil, nil}, []error{readError, writeError, file.Close()})
 				})
 			}
-			time.Sleep(3 * delay / 5)
+			updates.Wait()
 		}
-		updates.Wait()
 		time.Sleep(2 * lockIdleTime)
 		operationCount := countLockOperations(t, cluster, "west") - startCount
 		t.Logf("%d lock operations for %d updates", operationCount, len(lockers)*fileCount)

@@ -180,6 +180,9 @@ Bugs:
 - [A lock passed without its holder's writes, and the unlock succeeded](bug-unlock-without-writes.md)
 - [A client that did not read kept its stream](bug-unread-stream-is-kept.md)
 - [Locks that no process took were not reclaimed](bug-unreclaimed-locks.md)
+- [Waiters outside the log lost their order, and held up non-blocking requests](bug-deferred-lock-claims.md)
+- [A region's expiry removed the markers of held locks](bug-expiry-removes-lock-markers.md)
+- [A stale marker starved a lock's waiter](bug-stale-lock-marker.md)
 
 ## The mount: names and directories
 

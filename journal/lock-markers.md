@@ -21,9 +21,9 @@ A marker blocks nothing until its session is purged, so it may be late or stale.
 
 ## The other ways in which delay caused claims
 
-- **Overlapping updates.** Longer locks collide more often, and each collision was a claim and a logged request. A blocking exclusive request now waits in the replica's queue of leases if the lock is old.
-  That alone gained nothing (3,600 lock operations for 1,800 updates, as without it): the holder's write needs a lease of its own, which queued behind the waiter, and only a claim ended that deadlock. It now overtakes such waiters.
-- **A slow handover.** An unlocked file was claimed when the mount's commits, in any shard, took 250 ms. That now happens only if a writer or another kind of request waits.
+- **Overlapping updates.** Longer locks collide more often, and each collision is a claim and a logged request. Letting such waiters stay in the replica's queue of leases
+  [broke their order](bug-deferred-lock-claims.md), and was removed. The results below include it; that entry has the figures without it.
+- **A slow handover.** An unlocked file was claimed when the mount's commits, in any shard, took 250 ms. That now happens only if a request waits.
   An unlock still waits for all shards, as promised, but that adds no entries.
 - **Idle delegations** were yielded with one entry each, up to 16,384 in a tick. One entry now yields up to 512.
 
@@ -39,15 +39,14 @@ Single runs of `scripts/hot-shard.sh` on 12 cores of a busy 32-core host. The co
 | Median locked update 5 s after the surge, in ms (east / west / europe) | 4,347 / 2,310 / 3,809 | 2,023 / 1,594 / 1,396 |
 | `-disturbance restart`: lock operations/s while west is down, after 5 s | 2,300 to 3,600 | 20 to 70 |
 | Recovery after the restart | none within 15 s | 4 s |
-| `TestLateLockedUpdatesAddLockEntriesAtAFixedRate`: lock operations for 1,800 updates | 3,600 | 688 |
+| `TestLateLockedUpdatesAddLockEntriesAtAFixedRate`: lock operations for 1,800 overlapping updates | 3,600 | 688 |
 
 Neither build had recovered 15 s after the threefold surge: uploads still took over 10 s. The two builds of the restart also differ by the inbox's order of lookups, and the run without markers lost 5 core-seconds to the host.
 
 ## Costs and limits
 
 - Beyond the fixed rate, a long lock stays under its lease. `kivo locks` lists it as that, and if its mount dies, writers of the file wait for the session instead of the lease.
-- A non-blocking request behind a blocking one of its own mount waits until the holder unlocks, or its claim is due.
-- Shared locks, byte ranges, non-blocking requests and a second waiter on the holder's mount still cause a claim when they meet a held lock.
+- Every request that meets an old lock still causes a claim.
 - When a replica fails, its clients claim their locks and withdraw: about 4,000 operations for 336 clients, once.
 - A lock that was taken just before a partition has no marker either, so that [known issue](../docs/known-issues.md#lock-reclaim) remains.
 

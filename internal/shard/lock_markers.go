@@ -15,8 +15,8 @@ import (
 // Invariant: the age of locks adds log entries at no more than a fixed rate per replica, because a backlog makes every lock old.
 //
 // A client reports a lock that it has held for 250 ms. The replica logs markers for all such leases in one entry per tick, which
-// keeps them reclaimable. It asks for their claims, which list the locks and free the leases, only at that fixed rate.
-// Neither affects mutual exclusion.
+// keeps them reclaimable. It recalls them for their age, which gets the locks claimed and listed, only at that fixed rate.
+// Neither affects mutual exclusion, and a lease that anything waits for is recalled and claimed at once.
 const (
 	// claimsPerSecond and maxClaimBurstCount bound the claims by age.
 	claimsPerSecond, maxClaimBurstCount = 10, 100
@@ -28,10 +28,8 @@ const (
 
 // heldLockTable holds the leases whose locks a replica has yet to get claimed.
 type heldLockTable struct {
-	// reported is in order of the reports. A lease leaves it when it has ended and its marker's removal is proposed.
-	reported []heldLock
-	// deferred holds the leases that were recalled with DefersClaim, in that order.
-	deferred     []*lease.WriteLease
+	// reported is in order of the reports. A lease leaves it when it has ended and no change of its marker is due.
+	reported     []heldLock
 	claimLimiter *rate.Limiter
 	isProposing  bool
 }
@@ -52,47 +50,12 @@ func (replica *Replica) ReportHeldLocks(attachment *Attachment, ids []uint64, no
 	}
 }
 
-// buildWriteRecall returns the message that recalls granted. Each one without DefersClaim asks for the claim of its locks.
-func (replica *Replica) buildWriteRecall(granted *lease.WriteLease) *metapb.WriteRecall {
-	if granted.IsClaimRequested = granted.IsClaimRequested || replica.isClaimAwaited(granted); !granted.IsClaimRequested {
-		replica.locks.held.deferred = append(replica.locks.held.deferred, granted)
-	}
-	return &metapb.WriteRecall{Id: granted.ID, DefersClaim: !granted.IsClaimRequested}
-}
-
-// isClaimAwaited reports whether something may wait for recalled that need not wait for its locks.
-func (replica *Replica) isClaimAwaited(recalled *lease.WriteLease) bool {
-	if recalled.LockEnrollment == 0 || replica.state == nil {
-		return true
-	}
-	status, _ := replica.state.Delegations.GetStatus(recalled.LockScope)
-	return status != lock.Delegated || !replica.writeLeases.IsAwaitedOnlyByLocks(recalled)
-}
-
-func (replica *Replica) requestClaim(granted *lease.WriteLease, now time.Time) {
-	if granted.IsClaimRequested = true; granted.IsRecalled() {
-		granted.OnRecall(granted)
-	} else {
-		replica.writeLeases.RecallLease(granted, now)
-	}
-}
-
-func isClaimable(granted *lease.WriteLease) bool {
-	return !granted.HasEnded && !granted.IsClaimRequested
-}
-
-// requestDueClaims runs once per tick. Leases that others wait for come first.
+// requestDueClaims runs once per tick.
 func (replica *Replica) requestDueClaims(now time.Time) {
 	held := &replica.locks.held
-	held.deferred = slices.DeleteFunc(held.deferred, func(granted *lease.WriteLease) bool {
-		if isClaimable(granted) && (replica.isClaimAwaited(granted) || granted.IsLockHeld && held.claimLimiter.AllowN(now, 1)) {
-			replica.requestClaim(granted, now)
-		}
-		return !isClaimable(granted)
-	})
 	longLockCount := 0
 	for _, reported := range held.reported {
-		if !isClaimable(reported.WriteLease) {
+		if reported.HasEnded || reported.IsRecalled() {
 			continue
 		}
 		if now.Sub(reported.reportTime) >= longLockAge && longLockCount < longLockClaimsPerTick {
@@ -100,11 +63,13 @@ func (replica *Replica) requestDueClaims(now time.Time) {
 		} else if !held.claimLimiter.AllowN(now, 1) {
 			return
 		}
-		replica.requestClaim(reported.WriteLease, now)
+		replica.writeLeases.RecallLease(reported.WriteLease, now)
 	}
 }
 
 // proposeLockMarkers runs once per tick, and has at most one entry in flight.
+//
+// Only the return of a lease shows that its locks are released or claimed. After any other end, such as the region's expiry, its marker stays.
 func (replica *Replica) proposeLockMarkers(now time.Time) {
 	held := &replica.locks.held
 	if held.isProposing {
@@ -113,12 +78,12 @@ func (replica *Replica) proposeLockMarkers(now time.Time) {
 	var changes []*metapb.LockMarkerChange
 	remaining := held.reported[:0]
 	for _, reported := range held.reported {
-		if reported.hasMarker == reported.HasEnded && len(changes) < maxMarkerChangeCount {
+		if reported.hasMarker == reported.IsReturned && len(changes) < maxMarkerChangeCount {
 			marker := &metapb.LockMarker{Session: uint64(reported.GetSession()), Token: reported.Token}
-			changes = append(changes, &metapb.LockMarkerChange{Inode: uint64(reported.Key.Inode), Kind: reported.LockKind, Marker: marker, IsRemoval: reported.HasEnded})
-			reported.hasMarker = !reported.HasEnded
+			changes = append(changes, &metapb.LockMarkerChange{Inode: uint64(reported.Key.Inode), Kind: reported.LockKind, Marker: marker, IsRemoval: reported.IsReturned})
+			reported.hasMarker = !reported.IsReturned
 		}
-		if reported.hasMarker || !reported.HasEnded {
+		if reported.hasMarker == reported.IsReturned || !reported.HasEnded {
 			remaining = append(remaining, reported)
 		}
 	}
@@ -141,10 +106,14 @@ func (replica *Replica) proveAbandonedMarker(entry *metapb.LogEntry) {
 	if session == 0 || !replica.state.IsLockSessionPurged(session) {
 		return
 	}
-	coversLocks := func(other *lease.WriteLease) bool {
-		return other.LockEnrollment != 0 && other.LockKind == operation.Kind
-	}
-	if scope, isFound := replica.findLockScope(file); isFound && replica.isOwnScope(scope) && !slices.ContainsFunc(replica.writeLeases.Find(file), coversLocks) {
+	if scope, isFound := replica.findLockScope(file); isFound && replica.isOwnScope(scope) && !replica.hasLockLease(file, operation.Kind) {
 		entry.AbandonedMarkerSession = uint64(session)
 	}
+}
+
+// hasLockLease reports whether a lease of this replica covers the locks of kind on file.
+func (replica *Replica) hasLockLease(file volume.InodeID, kind metapb.LockKind) bool {
+	return slices.ContainsFunc(replica.writeLeases.Find(file), func(granted *lease.WriteLease) bool {
+		return granted.LockEnrollment != 0 && granted.LockKind == kind
+	})
 }

@@ -54,8 +54,7 @@
 //   - A lock is held for 250 ms: The mount reports it, and the replica logs a marker that keeps it reclaimable. It asks for claims of
 //     such locks at a fixed rate. Before cluster version 5, the mount claims at once.
 //   - Another mount locks or changes the file while it is held, or the replica asks: The mount claims the whole file in the log. Only
-//     then does kivo locks list it; before, it lists the write lease. An old lock is not claimed for other mounts' blocking requests
-//     of an exclusive lock on the whole file, which wait for its lease. A later request of such a mount waits with them.
+//     then does kivo locks list it; before, it lists the write lease. So it does if another of its own processes waits for an old lock.
 //   - The file has not been locked for 1 s, or another mount wants it while it is unlocked: The mount does the handover's commit, and
 //     returns the lease.
 //   - Another region locks a file of the directory: The replica recalls those leases and yields. That lock takes up to three more

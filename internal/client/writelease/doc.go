@@ -78,7 +78,6 @@
 //     other than the owner then releases the right.
 //  3. Grants. A request joins its file's queue only while the region has the right, and gets a token then: the applied index and a
 //     counter. The queue is served in order, even after the right has been lost again, so no region can starve another.
-//     Only the changes of a lock's holder overtake, and only requests that wait for its unlock and take no changes.
 //  4. Fences. Each Write carries its token, and the inode stores the highest ones of two sessions. Apply refuses buffered changes if
 //     another session has made a conflicting change under a higher token. It refuses any change of the content while another session
 //     has pinned a later lease. A call uses an expired lease only after a grant that was requested during the call. These rules keep

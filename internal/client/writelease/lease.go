@@ -21,8 +21,6 @@ type Lease struct {
 	// term is the shard lease with which this one ends. Changes that outlive it fail if another session has changed the file.
 	term       *router.Lease
 	isRecalled atomic.Bool
-	// isClaimDeferred is set while the only recall has had DefersClaim.
-	isClaimDeferred atomic.Bool
 	// isFirst is set before the file exists.
 	isFirst bool
 

@@ -8,8 +8,8 @@ import (
 
 // RequestForLock asks for an exclusive lease that covers the locks of kind on inode. It takes no changes.
 // Unless the call fails, onReply runs once, as a router callback, with one use of the lease, or with nil if the log grants the locks.
-func (manager *Manager) RequestForLock(inode volume.InodeID, kind metapb.LockKind, waitsForUnlock bool, onReply func(*Lease)) error {
-	session, asked := manager.config.GetSession(), &metapb.AcquireWriteLease{Inode: uint64(inode), Mode: ModeExclusive, LockKind: &kind, WaitsForUnlock: waitsForUnlock}
+func (manager *Manager) RequestForLock(inode volume.InodeID, kind metapb.LockKind, onReply func(*Lease)) error {
+	session, asked := manager.config.GetSession(), &metapb.AcquireWriteLease{Inode: uint64(inode), Mode: ModeExclusive, LockKind: &kind}
 	message := &metapb.Request{Shard: uint32(inode.Shard()), Kind: &metapb.Request_AcquireWriteLease{AcquireWriteLease: asked}}
 	return session.Send(message, func(reply router.Reply) {
 		var granted *Lease
@@ -32,15 +32,10 @@ func (lease *Lease) SupportsLockMarker() bool { return lease.grant.GetSupportsLo
 // ReportHeldLock asks the replica to log a marker for the lease.
 func (lease *Lease) ReportHeldLock() { lease.id.stream.ReportHeldLock(lease.id.number) }
 
-// IsClaimRequested reports whether the lease is recalled, and not only for requests that would wait for its locks anyway.
-func (lease *Lease) IsClaimRequested() bool {
-	return lease.IsRecalled() && !lease.isClaimDeferred.Load()
-}
-
 // IsVoid reports whether the client has left the replica or the epoch that granted the lease.
 func (lease *Lease) IsVoid() bool { return lease.term.IsVoid() }
 
-// Watch is Pin for a use that makes no changes. onRecall runs again when IsClaimRequested changes.
+// Watch is Pin for a use that makes no changes.
 func (lease *Lease) Watch(onRecall func()) *Pin {
 	lease.manager.mu.Lock()
 	defer lease.manager.mu.Unlock()

@@ -235,8 +235,7 @@ func (manager *Manager) IsPinned(inode volume.InodeID) bool {
 }
 
 // HandleRecall implements router.Config.OnWriteRecall.
-func (manager *Manager) HandleRecall(stream router.Stream, recall *metapb.WriteRecall) {
-	number := recall.GetId()
+func (manager *Manager) HandleRecall(stream router.Stream, number uint64) {
 	manager.mu.Lock()
 	recalled := manager.granted[leaseID{stream, number}]
 	manager.mu.Unlock()
@@ -245,7 +244,7 @@ func (manager *Manager) HandleRecall(stream router.Stream, recall *metapb.WriteR
 		stream.Acknowledge(number)
 		return
 	}
-	manager.recall(recalled, recall.GetDefersClaim())
+	manager.recall(recalled)
 }
 
 // HandleVoid commits the changes under the leases that term covered, before their replica gives the files to others.
@@ -263,19 +262,14 @@ func (manager *Manager) recallIf(isMatch func(*Lease) bool) {
 	}
 	manager.mu.Unlock()
 	for _, granted := range matches {
-		manager.recall(granted, false)
+		manager.recall(granted)
 	}
 }
 
-func (manager *Manager) recall(recalled *Lease, defersClaim bool) {
+func (manager *Manager) recall(recalled *Lease) {
 	manager.mu.Lock()
-	// IsClaimRequested reads isClaimDeferred last.
-	isFirst := !recalled.IsRecalled()
-	wasDeferred := recalled.isClaimDeferred.Swap(isFirst && defersClaim)
-	if recalled.isRecalled.Store(true); isFirst {
+	if !recalled.isRecalled.Swap(true) {
 		recalled.recallTime = time.Now()
-	}
-	if isFirst || wasDeferred {
 		for _, pin := range recalled.pins {
 			go pin.onRecall()
 		}

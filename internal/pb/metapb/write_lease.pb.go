@@ -83,11 +83,9 @@ type AcquireWriteLease struct {
 	// lease is the exclusive one of the file whose create will carry its token.
 	Name []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// If set, the client needs an exclusive lease that covers locks of this kind. It gets id 0 if it must ask the log instead.
-	LockKind *LockKind `protobuf:"varint,10,opt,name=lock_kind,json=lockKind,proto3,enum=kivo.meta.LockKind,oneof" json:"lock_kind,omitempty"`
-	// The lease is for blocking requests that conflict with every lock of lock_kind on the file.
-	WaitsForUnlock bool `protobuf:"varint,11,opt,name=waits_for_unlock,json=waitsForUnlock,proto3" json:"waits_for_unlock,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LockKind      *LockKind `protobuf:"varint,10,opt,name=lock_kind,json=lockKind,proto3,enum=kivo.meta.LockKind,oneof" json:"lock_kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireWriteLease) Reset() {
@@ -146,13 +144,6 @@ func (x *AcquireWriteLease) GetLockKind() LockKind {
 		return *x.LockKind
 	}
 	return LockKind_LOCK_KIND_FLOCK
-}
-
-func (x *AcquireWriteLease) GetWaitsForUnlock() bool {
-	if x != nil {
-		return x.WaitsForUnlock
-	}
-	return false
 }
 
 // WriteLease lasts until the client acknowledges its id, or the ShardLease of Response.lease_epoch ends.
@@ -248,10 +239,8 @@ func (x *WriteLease) GetIsNearSizeLimit() bool {
 
 // WriteRecall asks the client to commit the changes that it buffered under a lease, and then to acknowledge the id.
 type WriteRecall struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Only requests with waits_for_unlock need the lease, so a claim of its locks would not help them. A recall without this may follow.
-	DefersClaim   bool `protobuf:"varint,2,opt,name=defers_claim,json=defersClaim,proto3" json:"defers_claim,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,13 +280,6 @@ func (x *WriteRecall) GetId() uint64 {
 		return x.Id
 	}
 	return 0
-}
-
-func (x *WriteRecall) GetDefersClaim() bool {
-	if x != nil {
-		return x.DefersClaim
-	}
-	return false
 }
 
 // WriteFence orders a Write among those of other sessions.
@@ -733,14 +715,13 @@ var File_internal_pb_metapb_write_lease_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\n" +
-	"$internal/pb/metapb/write_lease.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\x1finternal/pb/metapb/tenant.proto\"\xd6\x01\n" +
+	"$internal/pb/metapb/write_lease.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\x1finternal/pb/metapb/tenant.proto\"\xac\x01\n" +
 	"\x11AcquireWriteLease\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12(\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x14.kivo.meta.WriteModeR\x04mode\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x125\n" +
 	"\tlock_kind\x18\n" +
-	" \x01(\x0e2\x13.kivo.meta.LockKindH\x00R\blockKind\x88\x01\x01\x12(\n" +
-	"\x10waits_for_unlock\x18\v \x01(\bR\x0ewaitsForUnlockB\f\n" +
+	" \x01(\x0e2\x13.kivo.meta.LockKindH\x00R\blockKind\x88\x01\x01B\f\n" +
 	"\n" +
 	"_lock_kind\"\xff\x01\n" +
 	"\n" +
@@ -751,10 +732,9 @@ const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	" \x01(\x04R\x0elockEnrollment\x120\n" +
 	"\x14supports_lock_marker\x18\v \x01(\bR\x12supportsLockMarker\x127\n" +
 	"\tallowance\x182 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowance\x12+\n" +
-	"\x12is_near_size_limit\x183 \x01(\bR\x0fisNearSizeLimitJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"@\n" +
+	"\x12is_near_size_limit\x183 \x01(\bR\x0fisNearSizeLimitJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x1d\n" +
 	"\vWriteRecall\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\fdefers_claim\x18\x02 \x01(\bR\vdefersClaim\"`\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"`\n" +
 	"\n" +
 	"WriteFence\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x1b\n" +

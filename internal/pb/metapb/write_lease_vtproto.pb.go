@@ -27,7 +27,6 @@ func (m *AcquireWriteLease) CloneVT() *AcquireWriteLease {
 	r := new(AcquireWriteLease)
 	r.Inode = m.Inode
 	r.Mode = m.Mode
-	r.WaitsForUnlock = m.WaitsForUnlock
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -76,7 +75,6 @@ func (m *WriteRecall) CloneVT() *WriteRecall {
 	}
 	r := new(WriteRecall)
 	r.Id = m.Id
-	r.DefersClaim = m.DefersClaim
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -260,16 +258,6 @@ func (m *AcquireWriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WaitsForUnlock {
-		i--
-		if m.WaitsForUnlock {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.LockKind != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LockKind))
 		i--
@@ -407,16 +395,6 @@ func (m *WriteRecall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.DefersClaim {
-		i--
-		if m.DefersClaim {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
 	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
@@ -816,9 +794,6 @@ func (m *AcquireWriteLease) SizeVT() (n int) {
 	if m.LockKind != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LockKind))
 	}
-	if m.WaitsForUnlock {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -860,9 +835,6 @@ func (m *WriteRecall) SizeVT() (n int) {
 	_ = l
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
-	}
-	if m.DefersClaim {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1124,26 +1096,6 @@ func (m *AcquireWriteLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.LockKind = &v
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForUnlock", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WaitsForUnlock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1414,26 +1366,6 @@ func (m *WriteRecall) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DefersClaim", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.DefersClaim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
