@@ -22,3 +22,5 @@ The first pair shows no gain in throughput. Its load generator was saturated, pr
 
 **Still open.** With the batched markers of local locks as well, that load stayed at 1.39 entries per request, but had 11,700 requests in progress 20 s after the surge. The host took 89 core-seconds from that run, the load generator
 used 4.6 of its 5 cores, and the nodes ended below their usual load. About 8,000 jobs were queued by then, and listing and decoding them took a tenth of the generator's CPU time, without garbage collection.
+At `833affba`, with no steal, the requests in progress fell from 20,400 to 600 within 15 s of the surge's end, and then rose to 4,000, with the generator at 4.7 cores and the nodes at 1.5 each. A profiler ran during part of that time.
+So the run fails, and whether the shard would pass with more cores for the clients is not measured.
