@@ -50,37 +50,56 @@ func (c *testClient) exhaustClaimsByAge() {
 	time.Sleep(time.Second)
 }
 
-// A backlog delays the read under each lock. The sleep has the same effect on the locks. None has a waiter, which would need the log.
-func TestLateLockedUpdatesAddLockEntriesAtAFixedRate(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		const fileCount, delay = 600, time.Second
-		lockers := []*testClient{connectEnrolled(t, cluster), connectEnrolled(t, cluster), connectEnrolled(t, cluster)}
-		names := lockers[0].saveNumberedFiles(fileCount)
-		startCount := countLockOperations(t, cluster, "west")
-		var updates sync.WaitGroup
-		for _, locker := range lockers {
-			for _, name := range names {
-				file := locker.open(name, os.O_RDWR)
-				updates.Go(func() {
-					assert.NoError(t, file.Handle().SetLock(t.Context(), exclusiveLock, true))
-					content := make([]byte, 1)
-					_, readError := file.ReadAt(content, 0)
-					time.Sleep(delay)
-					_, writeError := file.WriteAt([]byte{content[0] + 1}, 0)
-					assert.Equal(t, []error{nil, nil, nil}, []error{readError, writeError, file.Close()})
-				})
-			}
+// runLateLockedUpdates has each of lockerCount clients increment 600 files under locks, and returns the number of lock operations.
+// A backlog delays the read under each lock. The sleep has the same effect on the locks. If isOverlapping is set, the locks have waiters.
+func runLateLockedUpdates(t *testing.T, cluster *testcluster.Cluster, lockerCount int, isOverlapping bool) (operationCount int) {
+	const fileCount, delay = 600, time.Second
+	var lockers []*testClient
+	for range lockerCount {
+		lockers = append(lockers, connectEnrolled(t, cluster))
+	}
+	names := lockers[0].saveNumberedFiles(fileCount)
+	startCount := countLockOperations(t, cluster, "west")
+	var updates sync.WaitGroup
+	for _, locker := range lockers {
+		for _, name := range names {
+			file := locker.open(name, os.O_RDWR)
+			updates.Go(func() {
+				assert.NoError(t, file.Handle().SetLock(t.Context(), exclusiveLock, true))
+				content := make([]byte, 1)
+				_, readError := file.ReadAt(content, 0)
+				time.Sleep(delay)
+				_, writeError := file.WriteAt([]byte{content[0] + 1}, 0)
+				assert.Equal(t, []error{nil, nil, nil}, []error{readError, writeError, file.Close()})
+			})
+		}
+		if isOverlapping {
+			time.Sleep(3 * delay / 5)
+		} else {
 			updates.Wait()
 		}
-		time.Sleep(2 * lockIdleTime)
-		operationCount := countLockOperations(t, cluster, "west") - startCount
-		t.Logf("%d lock operations for %d updates", operationCount, len(lockers)*fileCount)
+	}
+	updates.Wait()
+	time.Sleep(2 * lockIdleTime)
+	operationCount = countLockOperations(t, cluster, "west") - startCount
+	t.Logf("%d lock operations for %d updates", operationCount, lockerCount*fileCount)
+	for _, name := range names {
+		lockers[0].requireContent(name, []byte{byte(lockerCount)})
+	}
+	return operationCount
+}
+
+func TestLateLockedUpdatesAddLockEntriesAtAFixedRate(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const lockerCount = 3
 		// At most 150 files are claimed in this time. Each of their updates then takes two operations.
-		require.Less(t, operationCount, 150*len(lockers)*2)
-		for _, name := range names {
-			lockers[0].requireContent(name, []byte{byte(len(lockers))})
-		}
+		require.Less(t, runLateLockedUpdates(t, cluster, lockerCount, false), 150*lockerCount*2)
 	})
+}
+
+// A lock with a waiter needs the log, so these operations have no fixed rate.
+func TestOverlappingLateLockedUpdatesAreAllKept(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) { runLateLockedUpdates(t, cluster, 3, true) })
 }
 
 func TestOldUnclaimedLockDelaysOnlyConflictingWaiters(t *testing.T) {

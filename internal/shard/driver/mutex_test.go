@@ -18,12 +18,23 @@ import (
 type recordingConnection struct {
 	shard.Connection
 	holdCount, sendCount int
+	releaseCount         atomic.Int64
 	released             chan *recordingConnection
 }
 
-func (connection *recordingConnection) Hold()                      { connection.holdCount++ }
-func (connection *recordingConnection) Send(*metapb.ServerMessage) { connection.sendCount++ }
-func (connection *recordingConnection) Release()                   { connection.released <- connection }
+func (connection *recordingConnection) Hold() { connection.holdCount++ }
+
+// Send counts only a message that follows a Hold.
+func (connection *recordingConnection) Send(*metapb.ServerMessage) {
+	if connection.holdCount > int(connection.releaseCount.Load()) {
+		connection.sendCount++
+	}
+}
+
+func (connection *recordingConnection) Release() {
+	connection.releaseCount.Add(1)
+	connection.released <- connection
+}
 
 func newTestMutex() *replicaMutex {
 	mutex := &replicaMutex{}
@@ -57,6 +68,13 @@ func TestUnlockWritesEachStreamOnce(t *testing.T) {
 					require.Equal(t, isBusy, hasReturned.Load(), "only an idle replica waits for writes")
 					require.True(t, mutex.mu.TryLock(), "no write holds the mutex")
 					mutex.mu.Unlock()
+					// Each goroutine waits in the first write of its batch.
+					inlineCount := map[bool]int{false: maxInlineWriteCount, true: 0}[isBusy]
+					for index, connection := range connections {
+						isFirstOfBatch := index == 0 || index >= inlineCount && (index-inlineCount)%writeBatchCount == 0
+						isWriting := int(connection.Connection.(*recordingConnection).releaseCount.Load()) == round
+						require.Equal(t, isFirstOfBatch, isWriting, "connection %d", index)
+					}
 
 					written := map[*recordingConnection]bool{}
 					for range connectionCount {

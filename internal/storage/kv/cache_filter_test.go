@@ -70,6 +70,12 @@ func TestFilteredCacheAgreesWithMemory(t *testing.T) {
 			switch choice := random.IntN(1000); {
 			case choice < 5:
 				cache.filter.maxSize = random.IntN(8 << 10)
+			case choice < 10:
+				// A full segment is scanned again while its words still answer reads.
+				if segment := cache.filter.findSegment(key); segment != nil {
+					segment.keyCount = keysPerWord * len(segment.words)
+					cache.filter.queueIfDue(segment)
+				}
 			case choice < 150:
 				steps[stepCount%len(steps)]()
 				stepCount++
