@@ -16,7 +16,7 @@ An earlier attempt shortened the cool-down for clients that had failed over and 
 ## Decision
 
 A request from a client of the subtree's assigned region causes a cool-down of 1 s, whichever replica proposes it. In the delegate's region only a read-only certificate contends.
-Both change only when a delegation begins or ends, on which safety does not depend.
+It grows for a [request that is refused again](bug-short-cool-down-starves-lock.md). Both change only when a delegation begins or ends, on which safety does not depend.
 
 Lock operations per second in that run, with [markers](lock-markers.md), on 12 cores (single runs):
 

@@ -59,7 +59,8 @@
 //     returns the lease.
 //   - Another region locks a file of the directory: The replica recalls those leases and yields. That lock takes up to three more
 //     trips. The log grants all locks there until no other region has locked for 1 min.
-//   - Mounts of the directory's own region lock through another replica, or before their failback: The same, for 1 s.
+//   - Mounts of the directory's own region lock through another replica, or before their failback: The same, for 1 s, and four times
+//     longer after each refusal of the same request.
 //   - A mount with a read-only certificate locks a file of the directory: It cannot enroll, so it counts as another region. Before
 //     cluster version 4, its lock in the delegate's region waits for the next item's yield.
 //   - No lock for 1 min: The replica yields.

@@ -72,6 +72,8 @@ type request struct {
 	// hasPriority is set if the request may be granted ahead of other sessions' waiters; see updatePriorities.
 	hasPriority  bool
 	wasUncovered bool
+	// delegatedRefusalCount counts the refusals with IsDelegated.
+	delegatedRefusalCount uint32
 
 	// conflict and err are set before done is closed.
 	conflict Conflict
@@ -168,6 +170,7 @@ func (table *table) acceptView(view *metapb.LockView) {
 			table.finishRequest(table.requests[index], Conflict{}, nil)
 		case refusal.GetIsDelegated():
 			table.needsLease = true
+			table.requests[index].delegatedRefusalCount++
 		case refusal.GetConflict() == nil:
 			table.finishRequest(table.requests[index], Conflict{}, ErrLimit)
 		default:

@@ -491,9 +491,11 @@ type LockOperation struct {
 	// The ended session that held reclaims under a write lease, without a confirmed claim. Since cluster version 5.
 	UnclaimedSession uint64 `protobuf:"varint,12,opt,name=unclaimed_session,json=unclaimedSession,proto3" json:"unclaimed_session,omitempty"`
 	// The node sets this for a read-only certificate. Since cluster version 5.
-	IsReadOnly    bool `protobuf:"varint,13,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReadOnly bool `protobuf:"varint,13,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// The highest number of refusals with is_delegated that one of the client's waiting requests has had. Since cluster version 5.
+	DelegatedRefusalCount uint32 `protobuf:"varint,14,opt,name=delegated_refusal_count,json=delegatedRefusalCount,proto3" json:"delegated_refusal_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LockOperation) Reset() {
@@ -615,6 +617,13 @@ func (x *LockOperation) GetIsReadOnly() bool {
 		return x.IsReadOnly
 	}
 	return false
+}
+
+func (x *LockOperation) GetDelegatedRefusalCount() uint32 {
+	if x != nil {
+		return x.DelegatedRefusalCount
+	}
+	return 0
 }
 
 // UnclaimedLockProof says that no other session has locked a file under a write lease of one generation since version.
@@ -1678,7 +1687,7 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\x10is_inode_missing\x18\x04 \x01(\bR\x0eisInodeMissing\x12!\n" +
 	"\fis_delegated\x18\x05 \x01(\bR\visDelegated\x12\x17\n" +
 	"\ais_free\x18\x06 \x01(\bR\x06isFree\x12.\n" +
-	"\x13is_conflict_overdue\x18\a \x01(\bR\x11isConflictOverdue\"\xa7\x04\n" +
+	"\x13is_conflict_overdue\x18\a \x01(\bR\x11isConflictOverdue\"\xdf\x04\n" +
 	"\rLockOperation\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12\x1b\n" +
@@ -1697,7 +1706,8 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\x12is_reclaim_partial\x18\v \x01(\bR\x10isReclaimPartial\x12+\n" +
 	"\x11unclaimed_session\x18\f \x01(\x04R\x10unclaimedSession\x12 \n" +
 	"\fis_read_only\x18\r \x01(\bR\n" +
-	"isReadOnly\"f\n" +
+	"isReadOnly\x126\n" +
+	"\x17delegated_refusal_count\x18\x0e \x01(\rR\x15delegatedRefusalCount\"f\n" +
 	"\x12UnclaimedLockProof\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
 	"\n" +

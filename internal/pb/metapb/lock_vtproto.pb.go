@@ -120,6 +120,7 @@ func (m *LockOperation) CloneVT() *LockOperation {
 	r.IsReclaimPartial = m.IsReclaimPartial
 	r.UnclaimedSession = m.UnclaimedSession
 	r.IsReadOnly = m.IsReadOnly
+	r.DelegatedRefusalCount = m.DelegatedRefusalCount
 	if rhs := m.Reclaims; rhs != nil {
 		tmpContainer := make([]*LockRange, len(rhs))
 		for k, v := range rhs {
@@ -839,6 +840,11 @@ func (m *LockOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DelegatedRefusalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelegatedRefusalCount))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.IsReadOnly {
 		i--
@@ -2052,6 +2058,9 @@ func (m *LockOperation) SizeVT() (n int) {
 	}
 	if m.IsReadOnly {
 		n += 2
+	}
+	if m.DelegatedRefusalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelegatedRefusalCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3465,6 +3474,25 @@ func (m *LockOperation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsReadOnly = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelegatedRefusalCount", wireType)
+			}
+			m.DelegatedRefusalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelegatedRefusalCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
