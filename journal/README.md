@@ -183,6 +183,7 @@ Bugs:
 - [Waiters outside the log lost their order, and held up non-blocking requests](bug-deferred-lock-claims.md)
 - [A region's expiry removed the markers of held locks](bug-expiry-removes-lock-markers.md)
 - [A short cool-down starved a slow mount's lock](bug-short-cool-down-starves-lock.md)
+- [An unmount left markers that ended local locks](bug-unmount-leaves-lock-markers.md)
 - [A stale marker starved a lock's waiter](bug-stale-lock-marker.md)
 
 ## The mount: names and directories

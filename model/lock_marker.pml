@@ -2,7 +2,7 @@
  * The marker of one file in a delegated directory, and two sessions. Session 0 is purged at some time, and its client then reclaims.
  *
  * Properties: two sessions never hold the lock together, and a reclaim succeeds only if nobody has had the lock since the purge.
- * It does succeed then if the log had the session's marker at the purge.
+ * It does succeed then if the log had the marker of the session's current lease at the purge.
  *
  * Each entry commits at once, but a change of the marker or a proof may be proposed long before. The replica applies in a later step, and
  * stands for every delegate, since each has applied its own delegation. lock_delegation.pml checks claims, yields and expiry.
@@ -42,16 +42,16 @@ inline take_lock() {
 
 inline replace_marker() { committed.marker = NOBODY; committed.has_table = true; has_abandoned_holder = true }
 
-/* A later lease of the other session makes a pending marker obsolete, by its token. */
+/* A later lease of the other session makes a pending marker obsolete, by its token. The marker of a session's later lease does that to its pending removal. */
 #define STEPS(session) \
   :: d_step { lease_holder == NOBODY && IS_ENROLLED(applied, session) && !applied.has_table && MAY_LEASE -> \
        if :: IS_ENROLLED(committed, session) -> take_lock() :: else fi; lease_holder = session } \
   :: d_step { HOLDS_LEASE(session) -> has_pending_marker[session] = true } \
-  :: d_step { HOLDS_LEASE(session) -> lease_holder = NOBODY } \
-  :: d_step { lease_holder != session -> has_pending_removal[session] = true } \
+  :: d_step { HOLDS_LEASE(session) -> lease_holder = NOBODY; has_pending_removal[session] = true } \
+  :: d_step { HOLDS_LEASE(session) && committed.marker == session -> has_pending_removal[session] = false } \
   :: d_step { has_pending_marker[session] && MAY_CHANGE(session) && !committed.has_table -> \
        committed.marker = session; was_marked = false } \
-  :: d_step { has_pending_removal[session] && MAY_CHANGE(session) && committed.marker == session -> committed.marker = NOBODY }
+  :: d_step { has_pending_removal[session] && committed.marker == session -> committed.marker = NOBODY }
 
 active proctype cluster() {
   atomic { committed.marker = NOBODY; applied.marker = NOBODY }
@@ -61,7 +61,7 @@ end:
   STEPS(1)
   :: d_step { applied.marker = committed.marker; applied.is_purged = committed.is_purged; applied.has_table = committed.has_table;
        if :: lease_holder == 0 && applied.is_purged -> lease_holder = NOBODY :: else fi }
-  :: d_step { !committed.is_purged -> is_reclaim_due = lease_holder == 0; was_marked = committed.marker == 0; committed.is_purged = true }
+  :: d_step { !committed.is_purged -> is_reclaim_due = lease_holder == 0; was_marked = committed.marker == 0 && !has_pending_removal[0]; committed.is_purged = true }
   :: d_step { IS_ABANDONED(applied) && IS_UNLEASED -> has_proof = true }
   /* Session 1 asks the log, which grants only on a table that is not empty. The lock is not released. */
   :: d_step { has_proof && IS_ABANDONED(committed) -> replace_marker() }

@@ -20,15 +20,16 @@ import (
 // with locks on the file, because the marker may be stale; see Context.AbandonedMarkerSession. model/lock_marker.pml checks this.
 
 // UpdateMarker applies change. The inode of an added marker must exist. A repeated or late change never replaces a later lease's marker.
+// A removal shows that the lease was returned, so it also applies after the session's purge.
 func (delegations *Delegations) UpdateMarker(store kv.Writer, change *metapb.LockMarkerChange) {
-	if !delegations.IsEnrolled(volume.SessionID(change.GetMarker().GetSession())) {
+	if !change.IsRemoval && !delegations.IsEnrolled(volume.SessionID(change.GetMarker().GetSession())) {
 		return
 	}
 	key, stored := encodeTableKey(tableID{volume.InodeID(change.Inode), change.Kind}), &metapb.LockTable{}
 	kv.GetMessage(store, key, stored)
 	switch {
 	case len(stored.Holders) > 0:
-	case change.IsRemoval && proto.Equal(stored.Marker, change.Marker):
+	case change.IsRemoval && stored.Marker != nil && proto.Equal(stored.Marker, change.Marker):
 		store.Delete(key)
 	case !change.IsRemoval && change.Marker.Token > stored.GetMarker().GetToken():
 		kv.SetMessage(store, key, &metapb.LockTable{Marker: change.Marker})

@@ -44,7 +44,10 @@ func TestLateMarkerChangeHasNoEffect(t *testing.T) {
 	require.Zero(t, f.updateMarker(1, 5, true))
 	require.EqualValues(t, 2, f.updateMarker(2, 6, false))
 	f.delegations.Abandon(f.store, 2)
-	require.EqualValues(t, 2, f.updateMarker(2, 6, true), "the removal after the purge")
+	require.EqualValues(t, 2, f.updateMarker(2, 5, true), "the removal of an earlier lease after the purge")
+	require.Zero(t, f.updateMarker(2, 6, true), "the lease was returned before the purge")
+	require.Zero(t, f.updateMarker(2, 6, false), "a marker after the purge")
+	require.EqualValues(t, 1, f.updateMarker(1, 7, false))
 	RemoveInode(f.store, testInode)
 	require.Zero(t, countKeys(f.store, tablePrefix))
 }
