@@ -445,6 +445,7 @@ Bugs:
 - [`restore --delete` emptied a tenant whose root had been renamed](bug-restore-empties-renamed-tenant.md)
 - [A restore failed in a tenant that was more than half full](bug-restore-needs-quota-for-two-copies.md)
 - [A restore of one name of a hard-linked file exceeded a quota](bug-restore-of-hard-link-exceeds-quota.md)
+- [`restore --delete` refused a file with a renamed hard link](bug-restore-with-delete-refuses-renamed-link.md)
 - [`kivo cp` replaced a saved file with one that had lost its writes](bug-copy-bypasses-lost-writes.md)
 - [A killed copy leaves a partial file (open)](bug-partial-file-after-sigkill.md)
 - [`kivo rm -r` failed with ENOTEMPTY for a directory that was moved out](bug-removal-reports-moved-directory.md)

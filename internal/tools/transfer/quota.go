@@ -41,9 +41,9 @@ func (t *transfer) retryAfterRelease(ctx context.Context, parent directory, chan
 func (t *transfer) publishWithinQuota(ctx context.Context, current item, publish func(isReplacement bool) error) error {
 	parent, hasClient := current.parent.directory.(*volumeDirectory)
 	source, existing := current.source, current.existing
-	// A file with further names keeps its usage after the replacement.
+	// A file with further names keeps its usage after the replacement, unless the run deletes those.
 	if t.command != commandRestore || !hasClient || source.getType() != syscall.S_IFREG ||
-		existing == nil || existing.getType() != syscall.S_IFREG || existing.LinkCount > source.LinkCount {
+		existing == nil || existing.getType() != syscall.S_IFREG || existing.LinkCount > source.LinkCount && !t.DeletesExtras {
 		return t.retryAfterRelease(ctx, current.parent.directory, func() error { return publish(false) })
 	}
 	err := publish(false)

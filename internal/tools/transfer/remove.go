@@ -118,7 +118,9 @@ func (t *transfer) removeFiles(ctx context.Context, parent directory, files []cl
 	})
 	failures := make([]error, len(files))
 	if !t.IsDryRun && len(files) > 0 {
+		t.replacedLinks.removal.RLock()
 		failures = parent.unlinkFiles(ctx, files)
+		t.replacedLinks.removal.RUnlock()
 	}
 	for index, file := range files {
 		isRemoved = t.finishRemoval(ctx, parent, file.Name, failures[index]) && isRemoved

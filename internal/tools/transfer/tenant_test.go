@@ -76,6 +76,32 @@ func TestRestoreFreesAHardLinkedFileOnlyWithAllItsNames(t *testing.T) {
 	})
 }
 
+func TestRestoreCountsTheNamesThatItDeletes(t *testing.T) {
+	for name, addedPaths := range map[string][]string{"file": {"/added"}, "tree": {"/extra/inner/first", "/extra/inner/second"}} {
+		t.Run(name, func(t *testing.T) {
+			runEmptyFixture(t, func(t *testing.T, f *fixture) {
+				ctx := t.Context()
+				require.NoError(t, f.writer.MkdirAll(ctx, destination, 0o755))
+				require.NoError(t, f.writer.WriteFile(ctx, destination+"/video", make([]byte, 10<<20), 0o644))
+				f.createTenant(destination, client.Quota{Size: 16 << 20})
+				testclient.CreateSnapshot(t, f.cluster, "before")
+				require.NoError(t, f.writer.Truncate(ctx, destination+"/video", 9<<20))
+				require.NoError(t, f.writer.MkdirAll(ctx, destination+"/extra/inner", 0o755))
+				for _, path := range addedPaths {
+					require.NoError(t, f.writer.Link(ctx, destination+"/video", destination+path))
+				}
+				_, err := f.restore(destination, "", transfer.Options{})
+				require.Error(t, err, "without DeletesExtras, the added names keep the replaced file")
+				_, err = f.restore(destination, "", transfer.Options{DeletesExtras: true})
+				require.NoError(t, err)
+				video, err := f.writer.Resolve(ctx, destination+"/video")
+				require.NoError(t, err)
+				require.EqualValues(t, 10<<20, video.Size)
+			})
+		})
+	}
+}
+
 func TestReplacedTreeKeepsTheFilesOfItsTenant(t *testing.T) {
 	runEmptyFixture(t, func(t *testing.T, f *fixture) {
 		ctx := t.Context()
