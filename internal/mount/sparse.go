@@ -35,6 +35,7 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	cache.pages.beginWrite(file, false)
 	file.node.content.NoteLockHolder()
 	outdated, err := handler.allocate(file, handle, allocation)
+	file.recordOverwrite()
 	cache.dropRange(file.inode, file.node, outdated)
 	if err == nil && !allocation.KeepsSize {
 		file.node.content.NoteAllocation(input.Offset + input.Length)

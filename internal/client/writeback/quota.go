@@ -74,9 +74,9 @@ func (file *File) updateQuotaLocked(allowance *metapb.WriteAllowance, answered *
 	}
 	file.quota.account = account
 	if commitCount := len(file.queue.Commits()); commitCount == 0 || isFromReply && commitCount == 1 {
-		file.quota.size = allowance.FileSize
+		file.setQuotaSizeLocked(allowance.FileSize)
 	} else if isFromReply && !file.hasTruncationAfterLocked(answered) {
-		file.quota.size = max(file.quota.size, allowance.FileSize)
+		file.setQuotaSizeLocked(max(file.quota.size, allowance.FileSize))
 	}
 }
 
@@ -108,7 +108,10 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 		requested.mode == writelease.ModeAppend && !requested.isAtomic {
 		return quotaCharge{}, errMayBeRefused
 	}
+	orphanedSize := file.getOrphanedSizeLocked(lease.Session())
 	if quota.account == nil || requested.isStore || requested.isAllocation {
+		// The fence of a buffered change needs an exclusive lease, which a write-through lacks.
+		requested.isWithinOverwrite = requested.isAllocation && !requested.isWriteThrough && quota.size < requested.end && requested.end <= orphanedSize
 		return quotaCharge{}, nil
 	}
 	size := max(quota.size, requested.end)
@@ -121,7 +124,7 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 	if quota.size >= quota.reservedSize {
 		quota.reservedSize = 0
 	}
-	orphanedSize := requested.trackOverwriteLocked(quota.size, lease.Session())
+	requested.trackOverwriteLocked(quota.size, lease.Session())
 	if requested.reservesSize && file.getFirstLocked() == nil {
 		quota.reservedSize = max(quota.reservedSize, quota.size)
 	}
@@ -133,7 +136,7 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 	}
 	// An atomic change may fail, so only its reply raises the size.
 	if charge.account.pendingSize += charge.size; !requested.isAtomic || size < quota.size {
-		quota.size = size
+		file.setQuotaSizeLocked(size)
 	}
 	return charge, nil
 }
@@ -156,6 +159,10 @@ func (descriptor *Descriptor) AdmitAppend(ctx context.Context, size uint64) (isA
 	account := file.quota.account
 	if file.isNearSizeLimit || account == nil {
 		return !file.isNearSizeLimit, nil
+	}
+	if !isSpaceShort && file.quota.size+size <= file.getOrphanedSizeLocked(lease.Session()) {
+		file.quota.isAdmitted = true
+		return true, nil
 	}
 	file.table.quotas.mu.Lock()
 	defer file.table.quotas.mu.Unlock()
