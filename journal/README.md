@@ -131,6 +131,7 @@ Bugs:
 - [A new owner got EPERM from fchmod on an older descriptor](bug-new-owner-descriptor.md)
 - [A directory was stale after its own mount's chmod](bug-own-chmod-is-stale.md)
 - [Collection removed an unlinked file that only an O_PATH descriptor held](bug-path-descriptor-collected.md)
+- [A refusal revealed a change before its release](bug-refusal-precedes-release.md)
 - [A mount without CAP_DAC_READ_SEARCH checked replaced permissions](bug-reload-without-file-handles.md)
 - [Collection removed unlinked inodes that were still open](bug-unlinked-open-inodes.md)
 - [Capabilities of another user namespace skipped permission checks](bug-user-namespace-capabilities.md)
