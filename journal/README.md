@@ -57,6 +57,7 @@ Bugs:
 - [Lost creates](lost-creates.md)
 - [The first write waits for the create](first-write.md)
 - [An ignored error published a part of a file](bug-ignored-error-publishes-a-part.md)
+- [`cp -f`, rsync and Node copy an incomplete file over a saved one (open)](bug-late-copy-by-common-programs.md)
 - [A write after a lost create did not count as lost content](bug-late-first-write-publishes-a-part.md)
 - [Failed commits, lost writes and a full volume](failed-commits.md)
 - [Which incomplete files cannot be read](first-save-rule.md)

@@ -9,7 +9,7 @@
 
 - **Cause.** The only protection was at the source's `open`. No rule there can work: `file_with_content_is_unreadable_after_loss` and `late_move_through_bind_mount_replaces_file`
   send the same requests from the same thread up to that `open`, and the first requires it to succeed.
-- **Invariant.** On its mount, a file that lost writes before its first save replaces no saved data by a copy, as it cannot by `rename`. Its first copy to a new file fails too.
+- **Aim,** which [only some programs meet](bug-late-copy-by-common-programs.md). On its mount, a file that lost writes before its first save replaces no saved data by a copy, as it cannot by `rename`. Its first copy to a new file fails too.
 - **Fix.** `checkCopyDestination` refuses the destination's `open`: the same thread's next one, while the source is open, if it creates or truncates. It has no timer.
   A copy to a new file fails only once, since `cp -r` would otherwise fail on that mount for good. That suffices to keep a move from deleting its source.
 - **It is a pattern of calls, and no proof.** It only adds refusals. A thread that is not copying gets one false `EIO`. It misses a destination outside the mount, a copy across threads,
