@@ -522,6 +522,7 @@ Bugs:
 - [The return of a directory skips keys with their own lease](search-of-covered-keys.md)
 - [What calls cost a saturated replica](cost-of-calls.md)
 - [Where a save's time goes](save-phases.md) (patches: [save-phases-variants](save-phases-variants.patch))
+- [The peak with version 5](peak-version-5.md)
 - [Where the time goes at full size](where-the-time-goes.md) (patches: [where-the-time-goes-slices](where-the-time-goes-slices.patch))
 
 ## Testing and the code
