@@ -75,6 +75,7 @@ The same review, by a model that wrote none of them, of `40fb06e0` and each late
 | `TestSlowReplicaKeepsItsLeaseUnderOverload` | Split in two, since the only slow replica now releases its lease | Accepted. The old workload needs 20,000 results instead of 7,000, and allows only that release. Two slow replicas keep the old limits |
 | `logs-version-5.json.gz` of `shardstate`, and its generator | Recorded again, with lock markers | Accepted only because version 5 is unreleased. The previous file no longer replays, so nodes of `40fb06e0` cannot share a cluster of version 5 with later ones. The logs of released versions are unchanged |
 | `TestSmallNameLimitsDropNoGuarantee` | `40fb06e0` skipped it in the guest after a timeout | That broke the rule, and `cad561e4` undid it: the host compiles, and no limit changed. It passes in the guest in 112 s of its 300 |
+| `TestLateMarkerChangeHasNoEffect`, `lock_marker.pml` | A marker's removal now applies after its session's purge | Accepted: that is the fix of [markers left by an unmount](bug-unmount-leaves-lock-markers.md). The removal of an earlier lease, and a new marker after the purge, must still have no effect |
 | `.ci/run` | The simulation runs beside the first stage | Accepted: the seeds are the same |
 | `expected_failures.txt` | Six fixed scripts left it, and three narrower cases joined it | Accepted: those six changed at most in wording |
 

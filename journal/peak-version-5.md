@@ -2,7 +2,7 @@
 
 **Problem.** On `272df086`, one busy shard turned a short disturbance into minutes of waiting, and the peak had never been held for ten minutes.
 
-**Result.** Delay no longer multiplies log entries, and a saturated shard completes about 1.55 times as many requests. The goal of 15,000 requests/s is missed,
+**Result.** Delay no longer multiplies log entries, and a saturated shard completes about 1.5 times as many requests. The goal of 15,000 requests/s is missed,
 and so is recovery in the worst run. **The whole peak was not run**, because the plan was to use many machines only once one shard met its goals.
 
 All runs are on AMD EPYC virtual machines with 32 cores that ran nothing else, with the builds alternating. Their speed varied between machines and minutes:
@@ -45,7 +45,7 @@ Seconds until the p90 is below 1 s again, on 12 cores, two cases at a time. The 
 | Twice the rate, with a listing per job | over 25 twice; one run did not hold the load before it | **over 25**; 8; **17** | on `34f8b2cd`, alone: 9; **over 25**; **over 25** |
 
 The third run of `3e16a3a5` had 50 s of steal, and the two failures of `34f8b2cd` 33 and 20 s. The passing runs of those builds had under 2 s.
-With a listing per job on 20 cores, `1f12b57c` took 18, 2 and 2 s. Listings were 2.5% of the load generator's profile in a surge, so no single cost is left there.
+With a listing per job on 20 cores, `1f12b57c` took 18, 2 and 2 s. `ReadDir` was 2.5% of the load generator's profile in a surge, so no single cost is left there.
 
 ## Where the time goes, at a third of the peak
 
@@ -86,7 +86,7 @@ and a p99 of 258 instead of about 225. The cause was not examined; the first wri
 | Obstacle | The measurement that shows it |
 |---|---|
 | CPU time per request did not fall | 395 to 399 µs in the nodes before, and 396 to 403 after. The [profile is flat](cost-of-calls.md) |
-| The 12 cores of the hot shard's test are full at twice its rate | The nodes use 5.7 of their 7 beside the proxy, and the generator 4.7 of 5. Half a core of steal then doubles the recovery |
+| The 12 cores of the hot shard's test are full at twice its rate | The nodes use 5.7 of their 7 beside the proxy, and the generator 4.7 of 5. The runs with about half a core of steal took at least twice as long to recover |
 | One replica still runs under one mutex | With 18 cores for the nodes, apply with its waits takes 51 to 73 µs per entry, and the shard stops near 13,000 requests/s |
 | A restart of all regions | [17 s at 0.7 times the load](slow-replica.md), in one run on a busy machine |
 | A long surge | No recovery 35 s after a minute at four times the rate, in one run on a busy machine |
