@@ -328,6 +328,7 @@ Bugs:
 ## Replication, disks and membership
 
 - [A hung control replica blocked the uploads of its region](bug-hung-control-replica-blocks-uploads.md)
+- [A hung or slow replica blocked tenants and failed snapshots](bug-hung-replica-answers.md)
 - [Detecting an old or empty disk](lost-disks.md)
 - [A restore is declared or detected locally](declared-restores.md)
 - [Link failures and the choice of the hub](mesh.md)

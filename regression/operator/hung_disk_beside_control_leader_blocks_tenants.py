@@ -10,33 +10,16 @@ raises the share of that replica's shards, and the writes wait until the disk re
 """
 
 import contextlib
-import re
-import shutil
 import threading
 import time
 from pathlib import Path
 
 from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+from hung_disks import find_control_leader, freeze_disk, get_neighbour, move_to_loop_device, wait_for_control_leader
 
 FAILOVER_DURATION = 15
 TENANT_COUNT, FILE_SIZE_MIB = 8, 20
 SAVE_TIMEOUT = 45
-
-
-def move_to_loop_device(cluster: DevCluster, directory: Path, cleanup: contextlib.ExitStack) -> None:
-    original, image = directory.rename(directory.with_name("original")), directory.with_name("disk.img")
-    directory.mkdir()
-    cluster.run_command("truncate", "--size", "4G", image)
-    cluster.run_command("mkfs.ext4", "-q", image)
-    cluster.run_command("mount", "-o", "loop,noinit_itable", image, directory)
-    cleanup.callback(cluster.run_command, "umount", "--lazy", directory)
-    shutil.copytree(original, directory, dirs_exist_ok=True)
-
-
-def find_control_leader(cluster: DevCluster) -> str:
-    """Returns the node whose status counts the sessions."""
-    rows = re.split(r"\n(?=\w+-node-\d+ )", cluster.run_kivo("status").stdout)
-    return next(row.split()[0] for row in rows[1:] if re.search(r"sessions: \d+ sessions", row))
 
 
 def save_file(path: Path, outcomes: dict[str, str]) -> None:
@@ -52,15 +35,10 @@ def save_file(path: Path, outcomes: dict[str, str]) -> None:
 
 def check(is_control: bool) -> None:
     with DevCluster("--nodes-per-region", "2", "--shards", "4") as cluster, contextlib.ExitStack() as cleanup:
-        time.sleep(5)  # The leaderships move to the hub.
-        leader = find_control_leader(cluster)
-        node = f"{leader[:-1]}{1 - int(leader[-1])}"
-        data_directory = cluster.directory / f"nodes/{node}/data"
-        cluster.inject_fault("stop", node)
-        move_to_loop_device(cluster, data_directory, cleanup)
-        cluster.inject_fault("start", node)
+        leader = wait_for_control_leader(cluster)
+        node = get_neighbour(leader)
+        move_to_loop_device(cluster, node, cleanup)
         cleanup.callback(cluster.inject_fault, "kill", "all")
-        cluster.run_kivo("status", "--wait-healthy", "60s")
         directories = [cluster.west / f"tenant-{index}" for index in range(TENANT_COUNT)]
         for directory in directories:
             directory.mkdir()
@@ -72,8 +50,7 @@ def check(is_control: bool) -> None:
         if is_control:
             cluster.inject_fault("kill", node)
         else:
-            cleanup.callback(cluster.run_command, "fsfreeze", "--unfreeze", data_directory, check=False)
-            cluster.run_command("fsfreeze", "--freeze", data_directory)
+            freeze_disk(cluster, node, cleanup)
         time.sleep(FAILOVER_DURATION)
         if find_control_leader(cluster) != leader:
             raise RuntimeError(f"{leader} no longer leads the control log")
@@ -88,7 +65,7 @@ def check(is_control: bool) -> None:
         for writer in writers:
             writer.join(max(deadline - time.monotonic(), 0))
         if failures := {name: outcome for name, outcome in outcomes.items() if outcome != "saved"}:
-            cluster.run_command("fsfreeze", "--unfreeze", data_directory, check=False)
+            cluster.run_command("fsfreeze", "--unfreeze", cluster.directory / f"nodes/{node}/data", check=False)
             for writer in writers:
                 writer.join(10)
             print(f"after the disk's return: {outcomes}")

@@ -9,33 +9,15 @@ the other shards has ended by then, so every attempt fails.
 """
 
 import contextlib
-import re
-import shutil
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from hung_disks import find_control_leader, freeze_disk, get_neighbour, move_to_loop_device, wait_for_control_leader
 
 FAILOVER_DURATION = 15
 DIRECTORY_COUNT = 8
-
-
-def move_to_loop_device(cluster: DevCluster, directory: Path, cleanup: contextlib.ExitStack) -> None:
-    original, image = directory.rename(directory.with_name("original")), directory.with_name("disk.img")
-    directory.mkdir()
-    cluster.run_command("truncate", "--size", "4G", image)
-    cluster.run_command("mkfs.ext4", "-q", image)
-    cluster.run_command("mount", "-o", "loop,noinit_itable", image, directory)
-    cleanup.callback(subprocess.run, ["umount", "--lazy", directory])
-    shutil.copytree(original, directory, dirs_exist_ok=True)
-
-
-def find_control_leader(cluster: DevCluster) -> str:
-    """Returns the node whose status counts the sessions."""
-    rows = re.split(r"\n(?=\w+-node-\d+ )", cluster.run_kivo("status").stdout)
-    return next(row.split()[0] for row in rows[1:] if re.search(r"sessions: \d+ sessions", row))
 
 
 def measure_saves(directories: list[Path], duration: float) -> float:
@@ -51,15 +33,10 @@ def measure_saves(directories: list[Path], duration: float) -> float:
 
 def check(is_control: bool) -> None:
     with DevCluster("--nodes-per-region", "2", "--shards", "4") as cluster, contextlib.ExitStack() as cleanup:
-        time.sleep(5)  # The leaderships move to the hub.
-        leader = find_control_leader(cluster)
-        node = f"{leader[:-1]}{1 - int(leader[-1])}"
-        data_directory = cluster.directory / f"nodes/{node}/data"
-        cluster.inject_fault("stop", node)
-        move_to_loop_device(cluster, data_directory, cleanup)
-        cluster.inject_fault("start", node)
+        leader = wait_for_control_leader(cluster)
+        node = get_neighbour(leader)
+        move_to_loop_device(cluster, node, cleanup)
         cleanup.callback(cluster.inject_fault, "kill", "all")
-        cluster.run_kivo("status", "--wait-healthy", "60s")
         directories = [cluster.west / f"directory-{index}" for index in range(DIRECTORY_COUNT)]
         for directory in directories:
             directory.mkdir()
@@ -68,8 +45,7 @@ def check(is_control: bool) -> None:
         if is_control:
             cluster.inject_fault("kill", node)
         else:
-            cleanup.callback(subprocess.run, ["fsfreeze", "--unfreeze", data_directory])
-            cluster.run_command("fsfreeze", "--freeze", data_directory)
+            freeze_disk(cluster, node, cleanup)
         measure_saves(directories, FAILOVER_DURATION)
         if find_control_leader(cluster) != leader:
             raise RuntimeError(f"{leader} no longer leads the control log")

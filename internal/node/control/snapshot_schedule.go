@@ -15,8 +15,9 @@ import (
 
 const (
 	schedulePollInterval = time.Second
-	// scheduleRetryInterval follows a failed attempt, which may have paused changes for a second.
+	// scheduleRetryInterval follows a failed attempt. It doubles with each further failed cut, up to maxRetryDoublingCount times.
 	scheduleRetryInterval = 10 * time.Second
+	maxRetryDoublingCount = 4
 	// scheduledAttemptTimeout bounds the wait for one snapshot, so that the other schedules continue.
 	scheduledAttemptTimeout = 30 * time.Second
 	scheduledNameLayout     = "20060102T150405Z"
@@ -51,7 +52,8 @@ func (coordinator *snapshotCoordinator) runSchedules() {
 				if err := coordinator.createScheduledSnapshot(name); err != nil && leader.ctx.Err() == nil {
 					message := status.Convert(err).Message()
 					logger.Warn("a scheduled snapshot failed, and is retried", "schedule", name, "error", message)
-					failure, delay = new(fmt.Sprintf("the snapshot of schedule %q failed: %s", name, message)), scheduleRetryInterval
+					failure = new(fmt.Sprintf("the snapshot of schedule %q failed: %s", name, message))
+					delay = scheduleRetryInterval << min(max(coordinator.failedCutCount.Load(), 1)-1, maxRetryDoublingCount)
 				}
 			}
 		}

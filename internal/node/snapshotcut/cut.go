@@ -1,6 +1,7 @@
 package snapshotcut
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// stepTimeout bounds a query, a freeze and a seal. A shard's freeze ends earlier.
+	// stepTimeout bounds a query, a stage of the freeze and a seal. It does not bound the pause of changes: each shard ends its own freeze.
 	stepTimeout = 2 * time.Second
 	// uploadPollInterval is the time between two queries of a shard that has pending Writes.
 	uploadPollInterval = 20 * time.Millisecond
@@ -29,34 +30,83 @@ type Shards struct {
 	Execute Executor
 }
 
+func (shards Shards) listShards() []volume.ShardID {
+	all := make([]volume.ShardID, shards.Count)
+	for index := range all {
+		all[index] = volume.ShardID(index)
+	}
+	return all
+}
+
+// runStep calls run for each of selected concurrently, and returns the error of the first that failed.
+func runStep(ctx context.Context, selected []volume.ShardID, run func(context.Context, volume.ShardID) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	failures := make([]error, len(selected))
+	var commands sync.WaitGroup
+	for index, shard := range selected {
+		commands.Go(func() { failures[index] = run(ctx, shard) })
+	}
+	commands.Wait()
+	if index := slices.IndexFunc(failures, func(err error) bool { return err != nil }); index >= 0 {
+		return fmt.Errorf("shard %d: %w", selected[index], failures[index])
+	}
+	return nil
+}
+
 // executeInEveryShard returns the results in order of shard, or the error of the lowest shard that failed.
 func (shards Shards) executeInEveryShard(
 	ctx context.Context, newCommand func(volume.ShardID) *metapb.SnapshotCommand,
 ) ([]*metapb.SnapshotResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	results, failures := make([]*metapb.SnapshotResult, shards.Count), make([]error, shards.Count)
-	var commands sync.WaitGroup
-	for shard := range volume.ShardID(shards.Count) {
-		commands.Go(func() { results[shard], failures[shard] = shards.Execute(ctx, shard, newCommand(shard)) })
-	}
-	commands.Wait()
-	if shard := slices.IndexFunc(failures, func(err error) bool { return err != nil }); shard >= 0 {
-		return nil, fmt.Errorf("shard %d: %w", shard, failures[shard])
+	results := make([]*metapb.SnapshotResult, shards.Count)
+	err := runStep(ctx, shards.listShards(), func(ctx context.Context, shard volume.ShardID) (err error) {
+		results[shard], err = shards.Execute(ctx, shard, newCommand(shard))
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return results, nil
 }
 
-// GetHighestNumber returns the highest number that any shard has seen. It precedes
-// each cut, so that no shard is frozen while another cannot commit.
-func (shards Shards) GetHighestNumber(ctx context.Context) (number uint64, err error) {
-	results, err := shards.executeInEveryShard(ctx, func(volume.ShardID) *metapb.SnapshotCommand {
-		return &metapb.SnapshotCommand{Id: &metapb.SnapshotID{}}
+// Plan is what a cut needs to know of the shards.
+type Plan struct {
+	// HighestNumber is the highest that any shard has seen.
+	HighestNumber uint64
+	// latencies holds the time that each shard took to answer. It is empty if they are unknown.
+	latencies map[volume.ShardID]time.Duration
+}
+
+// PlanCut commits a query in every shard. It precedes each cut, so that no shard is frozen while another cannot commit.
+func (shards Shards) PlanCut(ctx context.Context) (Plan, error) {
+	plan, startTime := Plan{latencies: map[volume.ShardID]time.Duration{}}, time.Now()
+	var mu sync.Mutex
+	err := runStep(ctx, shards.listShards(), func(ctx context.Context, shard volume.ShardID) error {
+		result, err := shards.Execute(ctx, shard, &metapb.SnapshotCommand{Id: &metapb.SnapshotID{}})
+		mu.Lock()
+		defer mu.Unlock()
+		plan.HighestNumber, plan.latencies[shard] = max(plan.HighestNumber, result.GetHighestNumber()), time.Since(startTime)
+		return err
 	})
-	for _, result := range results {
-		number = max(number, result.GetHighestNumber())
+	return plan, err
+}
+
+// listStages groups shards by latency, slowest first. Each stage is frozen after the previous one, so no frozen shard waits for a
+// much slower one. The slow ones can wait: a freeze lasts a number of lease renewals, each of which takes a commit of its own shard.
+func (plan Plan) listStages(shards []volume.ShardID) (stages [][]volume.ShardID) {
+	for len(shards) > 0 {
+		slowest := slices.MaxFunc(shards, func(left, right volume.ShardID) int { return cmp.Compare(plan.latencies[left], plan.latencies[right]) })
+		var stage, faster []volume.ShardID
+		for _, shard := range shards {
+			if plan.latencies[slowest] > max(2*plan.latencies[shard], volume.LeaseRenewalInterval) {
+				faster = append(faster, shard)
+			} else {
+				stage = append(stage, shard)
+			}
+		}
+		stages, shards = append(stages, stage), faster
 	}
-	return number, err
+	return stages
 }
 
 // GetRetainedSizes returns the sums of SnapshotStatus.RetainedSize by snapshot number.
@@ -75,12 +125,16 @@ func (shards Shards) GetRetainedSizes(ctx context.Context) (map[uint64]uint64, e
 type Totals struct{ InodeCount, ByteCount uint64 }
 
 // Cut freezes and then seals every shard. It must be called at most once for a number, and after an error the snapshot must be deleted.
-func (shards Shards) Cut(ctx context.Context, id *metapb.SnapshotID) (totals Totals, err error) {
-	reports, err := shards.executeInEveryShard(ctx, func(volume.ShardID) *metapb.SnapshotCommand {
-		return &metapb.SnapshotCommand{Id: id, Kind: &metapb.SnapshotCommand_Freeze{Freeze: &metapb.Freeze{}}}
-	})
-	if err != nil {
-		return totals, fmt.Errorf("freeze %w", err)
+func (shards Shards) Cut(ctx context.Context, id *metapb.SnapshotID, plan Plan) (totals Totals, err error) {
+	reports := make([]*metapb.SnapshotResult, shards.Count)
+	for _, stage := range plan.listStages(shards.listShards()) {
+		err := runStep(ctx, stage, func(ctx context.Context, shard volume.ShardID) (err error) {
+			reports[shard], err = shards.Execute(ctx, shard, &metapb.SnapshotCommand{Id: id, Kind: &metapb.SnapshotCommand_Freeze{Freeze: &metapb.Freeze{}}})
+			return err
+		})
+		if err != nil {
+			return totals, fmt.Errorf("freeze %w", err)
+		}
 	}
 	seals := planSeals(reports)
 	results, err := shards.executeInEveryShard(ctx, func(shard volume.ShardID) *metapb.SnapshotCommand {

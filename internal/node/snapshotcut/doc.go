@@ -3,10 +3,10 @@
 //
 // # Cuts and epochs
 //
-// The control leader freezes every shard, and then seals each one. A frozen shard applies no change, so all were frozen at one
-// instant. The seal commits, in the snapshot only, the transactions that every participant had prepared. If an upload from before the
-// seal is rolled back later, so is its effect on the snapshot, which is ready once none is left. A freeze that times out fails the
-// attempt.
+// The control leader freezes every shard, the slow ones first, and then seals each one. A frozen shard applies no change, so all were
+// frozen at one instant. The seal commits, in the snapshot only, the transactions that every participant had prepared. If an upload from
+// before the seal is rolled back later, so is its effect on the snapshot, which is ready once none is left. A freeze that times out fails
+// the attempt.
 //
 // Each shard counts epochs, and snapshot S ends epoch S. Inodes, entries and extents store the epoch of their last write. Before a
 // shard replaces a row that a snapshot reads, it moves the row to a history table, which is indexed by the epoch of that change. The

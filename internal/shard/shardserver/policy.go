@@ -32,5 +32,5 @@ func (host *Host) RunOwnershipPolicy(ctx context.Context) {
 
 // exchangeTraffic reaches the shard's replica in this region, which is normally its leader too.
 func (host *Host) exchangeTraffic(ctx context.Context, request *metapb.TrafficRequest) (*metapb.TrafficResponse, error) {
-	return callShard(ctx, host, volume.ShardID(request.Shard), host.Region, request, (*shardsService).ExchangeTraffic, metapb.ShardsClient.ExchangeTraffic)
+	return callShard(ctx, host, volume.ShardID(request.Shard), host.getLocalRoute(), request, (*shardsService).ExchangeTraffic, metapb.ShardsClient.ExchangeTraffic)
 }

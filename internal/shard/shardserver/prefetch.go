@@ -29,14 +29,14 @@ func (host *Host) RunPrefetches(ctx context.Context) {
 			return
 		case request := <-host.prefetches:
 			callCtx, cancel := context.WithTimeout(ctx, prefetchTimeout)
-			_, _ = callShard(callCtx, host, volume.ShardID(request.Shard), host.Region, request, (*shardsService).Prefetch, metapb.ShardsClient.Prefetch)
+			_, _ = callShard(callCtx, host, volume.ShardID(request.Shard), host.getLocalRoute(), request, (*shardsService).Prefetch, metapb.ShardsClient.Prefetch)
 			cancel()
 		}
 	}
 }
 
-func (service *shardsService) Prefetch(_ context.Context, request *metapb.PrefetchRequest) (*metapb.PrefetchResponse, error) {
-	replica, err := service.host.requireReplica(volume.ShardID(request.Shard))
+func (service *shardsService) Prefetch(ctx context.Context, request *metapb.PrefetchRequest) (*metapb.PrefetchResponse, error) {
+	replica, err := service.host.requireReplica(ctx, volume.ShardID(request.Shard))
 	if err != nil {
 		return nil, err
 	}

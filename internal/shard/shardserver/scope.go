@@ -91,17 +91,17 @@ func (stream *clientStream) sendResponse(response *metapb.Response) {
 
 func (connection shardConnection) GetTenant() volume.TenantID { return connection.stream.scope.Tenant }
 
-func (service *shardsService) ListTenantRows(_ context.Context, request *metapb.TenantRowsRequest) (*metapb.TenantRows, error) {
-	replica, err := service.host.requireReplica(volume.ShardID(request.Shard))
+func (service *shardsService) ListTenantRows(ctx context.Context, request *metapb.TenantRowsRequest) (*metapb.TenantRows, error) {
+	replica, err := service.host.requireReplica(ctx, volume.ShardID(request.Shard))
 	if err != nil {
 		return nil, err
 	}
 	return replica.ListTenantRows(request.AfterIndex)
 }
 
-// ListTenantRows returns the rows of any shard that have changed after the log index afterIndex. The replica that answers may lag.
+// ListTenantRows returns the rows of any shard that have changed after the log index afterIndex. The replica that answers may lag by a lease term.
 func (host *Host) ListTenantRows(ctx context.Context, id volume.ShardID, afterIndex uint64) ([]*metapb.TenantRow, error) {
 	request := &metapb.TenantRowsRequest{Shard: uint32(id), AfterIndex: afterIndex}
-	listing, err := callShard(ctx, host, id, host.Region, request, (*shardsService).ListTenantRows, metapb.ShardsClient.ListTenantRows)
+	listing, err := callShard(ctx, host, id, host.getLocalRoute(), request, (*shardsService).ListTenantRows, metapb.ShardsClient.ListTenantRows)
 	return listing.GetRows(), err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -23,15 +24,15 @@ func (service *shardsService) Execute(ctx context.Context, request *metapb.Execu
 	if err := volume.ClusterVersion(request.Command.GetRaiseVersion()).CheckSupported(); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	replica, err := service.host.requireReplica(volume.ShardID(request.Shard))
+	replica, err := service.host.requireReplica(ctx, volume.ShardID(request.Shard))
 	if err != nil {
 		return nil, err
 	}
 	return replica.Execute(ctx, request.Command)
 }
 
-func (service *shardsService) ExchangeTraffic(_ context.Context, request *metapb.TrafficRequest) (*metapb.TrafficResponse, error) {
-	replica, err := service.host.requireReplica(volume.ShardID(request.Shard))
+func (service *shardsService) ExchangeTraffic(ctx context.Context, request *metapb.TrafficRequest) (*metapb.TrafficResponse, error) {
+	replica, err := service.host.requireReplica(ctx, volume.ShardID(request.Shard))
 	if err != nil {
 		return nil, err
 	}
@@ -39,16 +40,21 @@ func (service *shardsService) ExchangeTraffic(_ context.Context, request *metapb
 }
 
 func (service *shardsService) Locate(ctx context.Context, request *metapb.LocateRequest) (*metapb.Location, error) {
-	replica, err := service.host.requireReplica(volume.InodeID(request.Inode).Shard())
+	replica, err := service.host.requireReplica(ctx, volume.InodeID(request.Inode).Shard())
 	if err != nil {
 		return nil, err
 	}
 	return replica.Locate(ctx, request)
 }
 
-func (host *Host) requireReplica(id volume.ShardID) (*driver.Driver, error) {
-	if replica := host.GetReplica(id); replica != nil {
-		return replica, nil
+// requireReplica returns the replica that may answer the call of ctx. It never waits for that replica, whose disk may hang.
+func (host *Host) requireReplica(ctx context.Context, id volume.ShardID) (*driver.Driver, error) {
+	replica := host.GetReplica(id)
+	switch {
+	case replica == nil:
+		return nil, status.Errorf(codes.Unavailable, "node %d has no replica of shard %d", host.Node, id)
+	case !replica.HasLease() && len(metadata.ValueFromIncomingContext(ctx, requiresLeaseHeader)) > 0:
+		return nil, status.Errorf(codes.Unavailable, "node %d has no region lease of shard %d", host.Node, id)
 	}
-	return nil, status.Errorf(codes.Unavailable, "node %d has no replica of shard %d", host.Node, id)
+	return replica, nil
 }

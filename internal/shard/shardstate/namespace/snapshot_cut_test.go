@@ -87,7 +87,7 @@ func TestSkewedCutHoldsAPrefixOfAChainOfChanges(t *testing.T) {
 		}
 		for number := range uint64(cutCount) {
 			id, firstIndex := newSnapshotID(number+1), max(0, len(chain.listStates())-2)
-			_, err := snapshotcut.Shards{Count: 2, Execute: execute}.Cut(ctx, id)
+			_, err := snapshotcut.Shards{Count: 2, Execute: execute}.Cut(ctx, id, snapshotcut.Plan{})
 			require.NoError(t, err)
 			require.Empty(t, v.CheckSnapshot(id).Problems, "snapshot %d", id.Number)
 			var state chainState

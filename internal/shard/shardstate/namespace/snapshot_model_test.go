@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/node/snapshotcut"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace/namespacetest"
@@ -54,7 +55,7 @@ func (model *snapshotModel) cut(count int) (numbers []uint64) {
 	}
 	for range count {
 		model.lastNumber += 1 + model.lastNumber%2
-		_, err := model.GetSnapshotShards().Cut(context.Background(), newSnapshotID(model.lastNumber))
+		_, err := model.GetSnapshotShards().Cut(context.Background(), newSnapshotID(model.lastNumber), snapshotcut.Plan{})
 		require.NoError(model.t, err)
 		numbers = append(numbers, model.lastNumber)
 	}

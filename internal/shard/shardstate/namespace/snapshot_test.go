@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/node/fsck"
+	"github.com/kivane/kivo/internal/node/snapshotcut"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace/namespacetest"
@@ -39,7 +40,7 @@ func (f *fixture) requireSnapshotErrno(expected error, number uint64, kind any) 
 }
 
 func (f *fixture) takeSnapshot(number uint64) {
-	_, err := f.GetSnapshotShards().Cut(context.Background(), newSnapshotID(number))
+	_, err := f.GetSnapshotShards().Cut(context.Background(), newSnapshotID(number), snapshotcut.Plan{})
 	require.NoError(f.t, err)
 }
 
