@@ -82,6 +82,7 @@ func connectInRegion(ctx context.Context, options client.Options) (*client.Clien
 	}
 	// An administrator has no region. A client moves on by itself if the first one is down.
 	options.Region = cmp.Or(options.Region, clientConfig.Region, clientConfig.Cluster.Regions[0])
+	options.InheritsNoFiles = true
 	return client.Connect(ctx, options)
 }
 

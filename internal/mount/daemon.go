@@ -161,6 +161,7 @@ func (fileSystem *fileSystem) connectOnce(ctx context.Context) (*client.Client, 
 	options.Observer, options.Registerer = observer{fileSystem.cache, fileSystem}, registry
 	options.SessionStore = fileSystem.table.Locks
 	options.PositionStore = fileSystem.table
+	options.InheritsNoFiles = !fileSystem.isRestart
 	connection, err := client.Connect(ctx, options)
 	if err != nil {
 		return nil, err

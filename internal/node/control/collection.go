@@ -18,6 +18,8 @@ const (
 	successorGracePeriod = 30 * time.Second
 	// maxWaveCount bounds the waves of a round, so that a client whose sessions keep failing cannot stop collection.
 	maxWaveCount = 3
+	// maxCandidateCount bounds the memory of a round, which one call can exceed by its own candidates. Further calls wait for a later round.
+	maxCandidateCount = 1 << 20
 )
 
 // collector runs one collection round at a time. Callers that arrive during a round share the next.
@@ -30,6 +32,7 @@ type collector struct {
 // round asks sessions for their open inodes, in waves. The first wave holds all sessions at its start. Later ones cannot
 // open what was unlinked before the round, but may inherit it: from an expired session, or from a mount's previous
 // daemon, which the log cannot tell. So when a session is gone without a report, all newer ones form the next wave.
+// That leaves out those which have stated that they inherit nothing: they have neither way to hold a candidate.
 type round struct {
 	// id is random, so that a report for another leader's round matches none of this one's.
 	id uint64
@@ -37,6 +40,8 @@ type round struct {
 	pending map[volume.SessionID]int
 	// lastSession is the newest session of any wave.
 	lastSession volume.SessionID
+	// isExempt holds newer sessions that inherit no inodes. The state has no such record of a departed session.
+	isExempt map[volume.SessionID]bool
 	// isOpen has a key for each candidate. It is immutable once done is closed.
 	isOpen map[uint64]bool
 	done   chan struct{}
@@ -44,10 +49,16 @@ type round struct {
 	candidates []uint64
 }
 
-// requestRound returns a round for candidates that has not started yet.
+// requestRound returns a round for candidates that has not started yet, or nil if that round is full.
 func (collector *collector) requestRound(candidates []uint64) *round {
 	if collector.next == nil {
-		collector.next = &round{id: rand.Uint64() | 1, pending: make(map[volume.SessionID]int), isOpen: make(map[uint64]bool), done: make(chan struct{})}
+		collector.next = &round{
+			id: rand.Uint64() | 1, pending: make(map[volume.SessionID]int), isExempt: make(map[volume.SessionID]bool),
+			isOpen: make(map[uint64]bool), done: make(chan struct{}),
+		}
+	}
+	if len(collector.next.isOpen) >= maxCandidateCount {
+		return nil
 	}
 	for _, inode := range candidates {
 		collector.next.isOpen[inode] = false
@@ -92,6 +103,11 @@ func (collector *collector) advanceRound(state *state, now time.Time) (expired [
 	collector.graceDeadlines = deadlines
 
 	if current := collector.current; current != nil {
+		for id, record := range state.sessions {
+			if id > current.lastSession && record.GetOpening().GetInheritsNoInodes() {
+				current.isExempt[id] = true
+			}
+		}
 		nextWave := maxWaveCount + 1
 		for id, wave := range current.pending {
 			if _, isDeparted := deadlines[id]; state.sessions[id] == nil && !isDeparted {
@@ -114,10 +130,10 @@ func (collector *collector) advanceRound(state *state, now time.Time) (expired [
 	return expired
 }
 
-// addWave awaits the sessions, departed or not, that are in no wave yet.
+// addWave awaits the sessions, departed or not, that are in no wave yet and not exempt.
 func (round *round) addWave(state *state, wave int) {
 	add := func(id volume.SessionID) {
-		if id > round.lastSession {
+		if id > round.lastSession && !round.isExempt[id] {
 			round.pending[id] = wave
 		}
 	}
@@ -148,9 +164,20 @@ func (leader *leader) collectOpenInodes(ctx context.Context, candidates []uint64
 	if err := leader.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	leader.replica.mu.Lock()
-	round := leader.collector.requestRound(candidates)
-	leader.replica.mu.Unlock()
+	requestRound := func() *round {
+		leader.replica.mu.Lock()
+		defer leader.replica.mu.Unlock()
+		return leader.collector.requestRound(candidates)
+	}
+	round := requestRound()
+	for ; round == nil; round = requestRound() {
+		if err := wait.Sleep(ctx, maintenanceInterval); err != nil {
+			return nil, err
+		}
+		if leader.ctx.Err() != nil {
+			return nil, errNotLeader
+		}
+	}
 	select {
 	case <-round.done:
 	case <-leader.ctx.Done():

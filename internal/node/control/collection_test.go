@@ -108,3 +108,37 @@ func TestClientWhoseSessionsKeepExpiringCannotStopARound(t *testing.T) {
 	f.advance(0)
 	require.True(t, isRoundDone(round))
 }
+
+func (f *roundFixture) openWithoutInheritance() uint64 {
+	f.lastNonce++
+	return f.apply(&controlpb.Command{Kind: &controlpb.Command_Open{Open: &controlpb.OpenCommand{Nonce: f.lastNonce, InheritsNoInodes: true}}}).GetSession()
+}
+
+func TestOnlyLaterSessionsWithoutInheritanceAreExemptFromARound(t *testing.T) {
+	f := newRoundFixture(t, 0)
+	earlier := f.openWithoutInheritance()
+	round := f.requestRound(nil)
+	f.advance(0)
+	f.advance(0)
+	require.Equal(t, map[volume.SessionID]int{volume.SessionID(earlier): 1}, round.pending)
+
+	f.depart(earlier)
+	f.advance(successorGracePeriod / 2)
+	killed, restarted := f.openWithoutInheritance(), volume.SessionID(f.open(0).GetSession())
+	f.advance(0)
+	f.depart(killed)
+	f.advance(successorGracePeriod * 3 / 4)
+	require.Equal(t, map[volume.SessionID]int{restarted: 2}, round.pending)
+}
+
+func TestFullRoundTakesNoFurtherCandidates(t *testing.T) {
+	f := newRoundFixture(t, 1)
+	candidates := make([]uint64, maxCandidateCount)
+	for index := range candidates {
+		candidates[index] = uint64(index)
+	}
+	require.NotNil(t, f.requestRound(candidates))
+	require.Nil(t, f.requestRound([]uint64{maxCandidateCount}))
+	f.advance(0)
+	require.NotNil(t, f.requestRound([]uint64{maxCandidateCount}))
+}

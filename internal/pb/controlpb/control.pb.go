@@ -222,9 +222,11 @@ type OpenSessionRequest struct {
 	// The client has no lock to reclaim. If a shard is stopped, the session then opens with unfenced_predecessors.
 	AcceptsUnfencedPredecessors bool `protobuf:"varint,10,opt,name=accepts_unfenced_predecessors,json=acceptsUnfencedPredecessors,proto3" json:"accepts_unfenced_predecessors,omitempty"`
 	// Absent for a client of version 3.
-	Build         *ClientBuild `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Build *ClientBuild `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
+	// No inode that is open in this session was opened in another one.
+	InheritsNoInodes bool `protobuf:"varint,12,opt,name=inherits_no_inodes,json=inheritsNoInodes,proto3" json:"inherits_no_inodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OpenSessionRequest) Reset() {
@@ -311,6 +313,13 @@ func (x *OpenSessionRequest) GetBuild() *ClientBuild {
 		return x.Build
 	}
 	return nil
+}
+
+func (x *OpenSessionRequest) GetInheritsNoInodes() bool {
+	if x != nil {
+		return x.InheritsNoInodes
+	}
+	return false
 }
 
 // OpenSessionResponse starts a session term, counted from when the request was sent.
@@ -1129,7 +1138,7 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x06writes\x18\x02 \x01(\x02R\x06writes\x12\x1d\n" +
 	"\n" +
 	"read_bytes\x18\x03 \x01(\x02R\treadBytes\x12#\n" +
-	"\rwritten_bytes\x18\x04 \x01(\x02R\fwrittenBytes\"\x9d\x03\n" +
+	"\rwritten_bytes\x18\x04 \x01(\x02R\fwrittenBytes\"\xcb\x03\n" +
 	"\x12OpenSessionRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x123\n" +
@@ -1139,7 +1148,8 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\bposition\x18\x06 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12B\n" +
 	"\x1daccepts_unfenced_predecessors\x18\n" +
 	" \x01(\bR\x1bacceptsUnfencedPredecessors\x12/\n" +
-	"\x05build\x18\v \x01(\v2\x19.kivo.control.ClientBuildR\x05build\"\xa5\x03\n" +
+	"\x05build\x18\v \x01(\v2\x19.kivo.control.ClientBuildR\x05build\x12,\n" +
+	"\x12inherits_no_inodes\x18\f \x01(\bR\x10inheritsNoInodes\"\xa5\x03\n" +
 	"\x13OpenSessionResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x1f\n" +
 	"\vinode_range\x18\x02 \x01(\rR\n" +

@@ -105,6 +105,7 @@ func (m *OpenSessionRequest) CloneVT() *OpenSessionRequest {
 	r.Position = m.Position.CloneVT()
 	r.AcceptsUnfencedPredecessors = m.AcceptsUnfencedPredecessors
 	r.Build = m.Build.CloneVT()
+	r.InheritsNoInodes = m.InheritsNoInodes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -577,6 +578,16 @@ func (m *OpenSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InheritsNoInodes {
+		i--
+		if m.InheritsNoInodes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Build != nil {
 		size, err := m.Build.MarshalToSizedBufferVT(dAtA[:i])
@@ -1508,6 +1519,9 @@ func (m *OpenSessionRequest) SizeVT() (n int) {
 		l = m.Build.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.InheritsNoInodes {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2387,6 +2401,26 @@ func (m *OpenSessionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritsNoInodes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InheritsNoInodes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -485,9 +485,11 @@ type OpenCommand struct {
 	// Opens the session even if previous is not removed yet.
 	SkipsFence bool `protobuf:"varint,10,opt,name=skips_fence,json=skipsFence,proto3" json:"skips_fence,omitempty"`
 	// Since cluster version 4.
-	Caller        *Caller `protobuf:"bytes,50,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Caller *Caller `protobuf:"bytes,50,opt,name=caller,proto3" json:"caller,omitempty"`
+	// As in OpenSessionRequest, since cluster version 5.
+	InheritsNoInodes bool `protobuf:"varint,51,opt,name=inherits_no_inodes,json=inheritsNoInodes,proto3" json:"inherits_no_inodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OpenCommand) Reset() {
@@ -567,6 +569,13 @@ func (x *OpenCommand) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *OpenCommand) GetInheritsNoInodes() bool {
+	if x != nil {
+		return x.InheritsNoInodes
+	}
+	return false
 }
 
 type ExpireCommand struct {
@@ -1326,7 +1335,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\bsnapshot\x18( \x01(\v2\x1c.kivo.control.SnapshotChangeH\x00R\bsnapshot\x124\n" +
 	"\x06access\x182 \x01(\v2\x1a.kivo.control.AccessChangeH\x00R\x06access\x12,\n" +
 	"\x06caller\x183 \x01(\v2\x14.kivo.control.CallerR\x06callerB\x06\n" +
-	"\x04kind\"\x99\x02\n" +
+	"\x04kind\"\xc7\x02\n" +
 	"\vOpenCommand\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x12\x1a\n" +
@@ -1336,7 +1345,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\vskips_fence\x18\n" +
 	" \x01(\bR\n" +
 	"skipsFence\x12,\n" +
-	"\x06caller\x182 \x01(\v2\x14.kivo.control.CallerR\x06caller\"?\n" +
+	"\x06caller\x182 \x01(\v2\x14.kivo.control.CallerR\x06caller\x12,\n" +
+	"\x12inherits_no_inodes\x183 \x01(\bR\x10inheritsNoInodes\"?\n" +
 	"\rExpireCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x04R\bsessions\"+\n" +

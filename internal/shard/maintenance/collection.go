@@ -1,12 +1,14 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
@@ -20,36 +22,69 @@ const (
 	// maxConcurrentCompletions bounds the commands that one task has in flight.
 	maxConcurrentCompletions = 4
 	maxDeleteCount           = 4096
+	// maxPendingOrphanCount bounds the orphans of a shard that wait for collection rounds, at 32 bytes each.
+	// It covers 1,500 deletions per second for batchTimeout.
+	maxPendingOrphanCount = 1 << 19
 )
 
+func newCommandSlots() *semaphore.Weighted { return semaphore.NewWeighted(maxConcurrentCompletions) }
+
 func (s *service) completeItems(ctx context.Context, shard volume.ShardID, items []*metapb.QueueItem) error {
+	return s.executeCompletions(ctx, shard, newCommandSlots(), len(items), func(position int) *metapb.QueueItem { return items[position] })
+}
+
+// executeCompletions completes itemCount items. Each command holds one of commandSlots.
+func (s *service) executeCompletions(
+	ctx context.Context, shard volume.ShardID, commandSlots *semaphore.Weighted, itemCount int, getItem func(position int) *metapb.QueueItem,
+) error {
 	commands, ctx := errgroup.WithContext(ctx)
-	commands.SetLimit(maxConcurrentCompletions)
-	for batch := range slices.Chunk(items, maxCompletionCount) {
+	for start := 0; start < itemCount; start += maxCompletionCount {
+		if err := commandSlots.Acquire(ctx, 1); err != nil {
+			return cmp.Or(commands.Wait(), err)
+		}
+		command := &metapb.NamespaceCommand{}
+		for position := start; position < min(start+maxCompletionCount, itemCount); position++ {
+			command.Completions = append(command.Completions, getItem(position))
+		}
 		commands.Go(func() error {
-			_, err := s.Shards.Execute(ctx, shard, &metapb.NamespaceCommand{Completions: batch})
+			defer commandSlots.Release(1)
+			_, err := s.Shards.Execute(ctx, shard, command)
 			return err
 		})
 	}
 	return commands.Wait()
 }
 
+// orphanCollector removes the orphans of one shard. The batches that one round ends share commandSlots.
+type orphanCollector struct {
+	*service
+	commandSlots *semaphore.Weighted
+}
+
+// orphan holds the fields that identify an item of QUEUE_ORPHANS.
+type orphan struct{ index, inode uint64 }
+
 // collectOrphans removes the unlinked inodes that no session has open. After
 // the barrier no client caches their names, so none can open them anew.
-func (s *service) collectOrphans(ctx context.Context, shard volume.ShardID, items []*metapb.QueueItem) error {
-	if err := s.Shards.Barrier(ctx, shard); err != nil {
+//
+// Calls run concurrently, so that a round which waits for a dead client delays the orphans without limiting their rate.
+// That is safe because no call relies on another: each removes only its own items, after its own barrier and a round that started after that.
+func (c *orphanCollector) collectOrphans(ctx context.Context, shard volume.ShardID, items []*metapb.QueueItem) error {
+	orphans, candidates := make([]orphan, len(items)), make([]volume.InodeID, len(items))
+	for position, item := range items {
+		orphans[position], candidates[position] = orphan{item.Index, item.Inode}, volume.InodeID(item.Inode)
+	}
+	if err := c.Shards.Barrier(ctx, shard); err != nil {
 		return err
 	}
-	candidates := make([]volume.InodeID, len(items))
-	for index, item := range items {
-		candidates[index] = volume.InodeID(item.Inode)
-	}
-	isOpen, err := s.CollectOpenInodes(ctx, candidates)
+	isOpen, err := c.CollectOpenInodes(ctx, candidates)
 	if err != nil {
 		return fmt.Errorf("collecting open inodes: %w", err)
 	}
-	closed := slices.DeleteFunc(slices.Clone(items), func(item *metapb.QueueItem) bool { return isOpen(volume.InodeID(item.Inode)) })
-	return s.completeItems(ctx, shard, closed)
+	closed := slices.DeleteFunc(orphans, func(candidate orphan) bool { return isOpen(volume.InodeID(candidate.inode)) })
+	return c.executeCompletions(ctx, shard, c.commandSlots, len(closed), func(position int) *metapb.QueueItem {
+		return &metapb.QueueItem{Queue: metapb.Queue_QUEUE_ORPHANS, Index: closed[position].index, Inode: closed[position].inode}
+	})
 }
 
 // deleteChunks deletes garbage from the chunk stores. After the barrier no client caches extents that refer to it.

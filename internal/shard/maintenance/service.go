@@ -116,7 +116,7 @@ func (s *service) poll(ctx context.Context, shard *shardState, running *sync.Wai
 			worker.isRunning.Store(true)
 			running.Go(func() {
 				defer worker.isRunning.Store(false)
-				worker.run(ctx)
+				worker.run(ctx, running)
 			})
 		}
 	}

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,14 +39,22 @@ type task struct {
 	process func(ctx context.Context, shard volume.ShardID, items []*metapb.QueueItem) error
 	// hasOwnTimeouts exempts process from batchTimeout, because its work grows with the size of a file.
 	hasOwnTimeouts bool
+	// maxPendingItemCount, unless 0, lets further batches start while those in process have fewer items.
+	// It is for a process that mostly waits, whose duration would otherwise limit the rate.
+	maxPendingItemCount int
 }
 
+// listTasks returns the tasks of one shard.
 func (s *service) listTasks() []task {
+	orphans := &orphanCollector{service: s, commandSlots: newCommandSlots()}
 	return []task{
 		{name: "recover_intents", queue: metapb.Queue_QUEUE_INTENTS, minAge: volume.RecoveryAge, batchSize: 512, process: s.recoverIntents},
 		{name: "recover_uploads", queue: metapb.Queue_QUEUE_UPLOADS, minAge: volume.RecoveryAge, batchSize: 512, process: s.recoverUploads},
 		{name: "forget_outcomes", queue: metapb.Queue_QUEUE_OUTCOMES, minAge: volume.RecoveryAge, batchSize: 512, process: s.forgetOutcomes},
-		{name: "collect_orphans", queue: metapb.Queue_QUEUE_ORPHANS, minAge: orphanAge, batchSize: 65536, process: s.collectOrphans},
+		{
+			name: "collect_orphans", queue: metapb.Queue_QUEUE_ORPHANS, minAge: orphanAge, batchSize: 65536, process: orphans.collectOrphans,
+			maxPendingItemCount: maxPendingOrphanCount,
+		},
 		{name: "reclaim_ranges", queue: metapb.Queue_QUEUE_ERASED_RANGES, batchSize: 16, process: s.completeItems},
 		{name: "merge_extents", queue: metapb.Queue_QUEUE_MERGES, batchSize: 32, process: s.mergeExtents},
 		{name: rewriteTaskName, queue: metapb.Queue_QUEUE_REWRITES, minAge: rewriteAge, batchSize: 256, process: s.rewriteFiles, hasOwnTimeouts: true},
@@ -57,7 +66,7 @@ func (s *service) listTasks() []task {
 			},
 		},
 		{
-			name: "expire_tombstones", queue: metapb.Queue_QUEUE_GARBAGE, minAge: tombstoneAge, batchSize: maxCompletionCount, process: s.completeItems,
+			name: "expire_tombstones", queue: metapb.Queue_QUEUE_GARBAGE, minAge: tombstoneAge, batchSize: maxDeleteCount, process: s.completeItems,
 			narrow: func(usage *metapb.Usage, start, end uint64) (uint64, uint64) {
 				return start, min(end, usage.DeletedGarbageIndex)
 			},
@@ -80,13 +89,18 @@ type worker struct {
 	lowWatermark        uint64
 	isLowWatermarkFixed bool
 	passStart           time.Time
-	isFailing           bool
+
+	pending   pendingBatches
+	isFailing atomic.Bool
 }
 
 // prepare sets the range of the next run, and reports whether it can hold items.
 func (w *worker) prepare(now time.Time, usage *metapb.Usage, history *indexHistory) bool {
 	if usage.QueueLengths[w.task.queue] == 0 {
 		w.lowWatermark, w.cursor, w.isLowWatermarkFixed = usage.Index+1, usage.Index+1, false
+		return false
+	}
+	if w.pending.hasStartedSince(now.Add(-rescanInterval)) {
 		return false
 	}
 	// A pass runs to its end, so that items which keep failing do not block later ones.
@@ -100,38 +114,67 @@ func (w *worker) prepare(now time.Time, usage *metapb.Usage, history *indexHisto
 	return w.cursor < w.end
 }
 
-func (w *worker) run(ctx context.Context) {
-	for w.cursor < w.end && w.Shards.IsLeader(w.shard) {
-		err := w.runBatch(ctx)
-		if ctx.Err() != nil {
+// run adds the goroutines of concurrent batches to running.
+func (w *worker) run(ctx context.Context, running *sync.WaitGroup) {
+	isConcurrent := w.task.maxPendingItemCount > 0
+	for w.cursor < w.end && w.Shards.IsLeader(w.shard) && ctx.Err() == nil {
+		if isConcurrent && w.pending.countItems() >= w.task.maxPendingItemCount {
 			return
 		}
-		if err != nil {
-			w.metrics.failures.WithLabelValues(w.task.name).Inc()
-			if !w.isFailing {
-				w.Logger.Warn("Maintenance task failed and will be retried", "task", w.task.name, "shard", w.shard, "error", err)
-			}
+		start := w.cursor
+		items, err := w.listBatch()
+		if err == nil && isConcurrent && len(items) > 0 {
+			batch := w.pending.addBatch(start, w.cursor, len(items))
+			running.Add(1)
+			// An argument, unlike a captured variable, is freed after its last use.
+			go func(items []*metapb.QueueItem) {
+				defer running.Done()
+				defer w.pending.removeBatch(batch)
+				w.recordOutcome(ctx, w.processBatch(ctx, items))
+			}(items)
+			continue
 		}
-		if w.isFailing = err != nil; w.isFailing {
+		if err == nil && len(items) > 0 {
+			err = w.processBatch(ctx, items)
+		}
+		if w.recordOutcome(ctx, err); err != nil {
 			w.passStart = time.Time{}
 			return
 		}
 	}
 }
 
-func (w *worker) runBatch(ctx context.Context) error {
-	var items []*metapb.QueueItem
+func (w *worker) recordOutcome(ctx context.Context, err error) {
+	if wasFailing := w.isFailing.Swap(err != nil); err != nil && ctx.Err() == nil {
+		w.metrics.failures.WithLabelValues(w.task.name).Inc()
+		if !wasFailing {
+			w.Logger.Warn("Maintenance task failed and will be retried", "task", w.task.name, "shard", w.shard, "error", err)
+		}
+	}
+}
+
+// listBatch returns the next items, and moves the cursor past them. It returns none for the range of a pending batch.
+func (w *worker) listBatch() (items []*metapb.QueueItem, _ error) {
+	end, isPending := w.pending.findRangeEnd(w.cursor, w.end)
+	if isPending {
+		// That batch may leave items in the queue.
+		if !w.isLowWatermarkFixed {
+			w.lowWatermark, w.isLowWatermarkFixed = w.cursor, true
+		}
+		w.cursor = end
+		return nil, nil
+	}
 	view := w.Shards.View
 	if namespace.IsQueueResident(w.task.queue) {
 		view = w.Shards.ViewInMemory
 	}
 	err := view(w.shard, func(store kv.Reader) {
-		items = namespace.ListQueue(store, w.task.queue, w.cursor, w.end, w.task.batchSize)
+		items = namespace.ListQueue(store, w.task.queue, w.cursor, end, w.task.batchSize)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	first, next := w.end, w.end
+	first, next := end, end
 	if len(items) > 0 {
 		first = items[0].Index
 	}
@@ -142,16 +185,19 @@ func (w *worker) runBatch(ctx context.Context) error {
 	if !w.isLowWatermarkFixed {
 		w.lowWatermark, w.isLowWatermarkFixed = first, len(items) > 0
 	}
-	if len(items) > 0 {
-		if !w.task.hasOwnTimeouts {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, batchTimeout)
-			defer cancel()
-		}
-		if err := w.task.process(ctx, w.shard, items); err != nil {
-			return err
-		}
-		w.metrics.items.WithLabelValues(w.task.name).Add(float64(len(items)))
+	return items, nil
+}
+
+func (w *worker) processBatch(ctx context.Context, items []*metapb.QueueItem) error {
+	if !w.task.hasOwnTimeouts {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, batchTimeout)
+		defer cancel()
 	}
+	itemCount := len(items) // No later use of items keeps them in memory while process waits.
+	if err := w.task.process(ctx, w.shard, items); err != nil {
+		return err
+	}
+	w.metrics.items.WithLabelValues(w.task.name).Add(float64(itemCount))
 	return nil
 }
