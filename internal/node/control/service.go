@@ -38,6 +38,8 @@ const (
 	shardWarningAttempt = 3
 	// roundAttemptTimeout exceeds two collection rounds that both wait for a client that keeps failing.
 	roundAttemptTimeout = (2*maxWaveCount + 1) * (expiryDelay + successorGracePeriod)
+	// maxCollectCallCount leaves most streams of the connection to the leader for renewals.
+	maxCollectCallCount = 1024
 )
 
 // ErrVersionConflict is returned by UpdateClusterMap if another update came first.
@@ -90,6 +92,8 @@ type Service struct {
 	registryReplica replicaSelector
 	renewals        chan *queuedRenewal
 	candidates      candidateCache
+	// collectCallSlots has an element for each call of CollectOpenInodes in progress.
+	collectCallSlots chan struct{}
 	// activeVersion is 0 until adoptVersion sets it.
 	activeVersion atomic.Uint32
 }
@@ -104,14 +108,15 @@ type metrics struct {
 func NewService(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
-		config:          config,
-		guard:           access.NewGuard(),
-		anyReplica:      replicaSelector{getNode: clustermap.GetControlNode},
-		registryReplica: replicaSelector{getNode: clustermap.GetControlNode},
-		leaderReplica:   replicaSelector{getNode: clustermap.GetControlNode},
-		tokens:          tokenAuthority{isReady: make(chan struct{})},
-		history:         historyCache{semaphore: make(chan struct{}, 1)},
-		renewals:        make(chan *queuedRenewal, MaxSessionCount),
+		config:           config,
+		guard:            access.NewGuard(),
+		anyReplica:       replicaSelector{getNode: clustermap.GetControlNode},
+		registryReplica:  replicaSelector{getNode: clustermap.GetControlNode},
+		leaderReplica:    replicaSelector{getNode: clustermap.GetControlNode},
+		tokens:           tokenAuthority{isReady: make(chan struct{})},
+		history:          historyCache{semaphore: make(chan struct{}, 1)},
+		renewals:         make(chan *queuedRenewal, MaxSessionCount),
+		collectCallSlots: make(chan struct{}, maxCollectCallCount),
 		metrics: metrics{
 			sessions: factory.NewGauge(prometheus.GaugeOpts{Name: "kivo_sessions", Help: "Client sessions in this node's replica of the control log."}),
 			expiries: factory.NewCounter(prometheus.CounterOpts{Name: "kivo_session_expiries_total", Help: "Sessions that this node expired as the control leader."}),
@@ -162,6 +167,12 @@ func (service *Service) ListSessions(ctx context.Context) (*controlpb.ListSessio
 // returns the candidates that sessions reported open after learning of that
 // round, once every session alive at its start has reported or has been fenced.
 func (service *Service) CollectOpenInodes(ctx context.Context, candidates []volume.InodeID) (map[volume.InodeID]bool, error) {
+	select {
+	case service.collectCallSlots <- struct{}{}:
+		defer func() { <-service.collectCallSlots }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	request := &controlpb.CollectRequest{}
 	for _, inode := range candidates {
 		request.Candidates = append(request.Candidates, uint64(inode))

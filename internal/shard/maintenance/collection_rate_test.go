@@ -56,7 +56,7 @@ func TestEachRoundCoversEveryEarlierOrphan(t *testing.T) {
 			maintenance.Run(ctx, maintenance.Config{ShardCount: 1, Shards: v, Chunks: v.ChunkStore, CollectOpenInodes: collectOpenInodes, Logger: slog.New(slog.DiscardHandler)})
 		})
 
-		const maxAge = volume.SessionTerm + 2*roundDuration + 5*time.Second
+		const maxAge = volume.SessionTerm + 2*roundDuration + 15*time.Second
 		for index := range fileCount {
 			f.appendData(f.createFile(fmt.Sprint(index)), chunkData)
 			require.NoError(t, f.fs.Unlink(root, fmt.Sprint(index)))

@@ -42,10 +42,12 @@ func (pending *pendingBatches) countItems() (itemCount int) {
 	return itemCount
 }
 
-func (pending *pendingBatches) hasStartedSince(earliestTime time.Time) bool {
+// isNextBatchDue spaces batches by one second for each pending one, so that their number grows with the square root of their duration.
+func (pending *pendingBatches) isNextBatchDue(now time.Time) bool {
 	pending.mu.Lock()
 	defer pending.mu.Unlock()
-	return len(pending.batches) > 0 && pending.batches[len(pending.batches)-1].startTime.After(earliestTime)
+	count := len(pending.batches)
+	return count == 0 || now.Sub(pending.batches[count-1].startTime) >= time.Duration(count)*time.Second
 }
 
 // findRangeEnd returns the end of the batch that covers start. Without one, it returns the start of the next batch, or at most end.

@@ -100,7 +100,7 @@ func (w *worker) prepare(now time.Time, usage *metapb.Usage, history *indexHisto
 		w.lowWatermark, w.cursor, w.isLowWatermarkFixed = usage.Index+1, usage.Index+1, false
 		return false
 	}
-	if w.pending.hasStartedSince(now.Add(-rescanInterval)) {
+	if !w.pending.isNextBatchDue(now) {
 		return false
 	}
 	// A pass runs to its end, so that items which keep failing do not block later ones.
