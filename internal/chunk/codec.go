@@ -14,6 +14,8 @@ const (
 	framePrefixSize = 2
 	// MaxFrameHeadSize bounds the encoded message of a Frame, in bytes.
 	MaxFrameHeadSize = 32 << 10
+	// MaxPayloadOffset bounds the bytes of an encoded Frame that precede its payload.
+	MaxPayloadOffset = framePrefixSize + MaxFrameHeadSize
 )
 
 func init() { encoding.RegisterCodecV2(frameCodec{}) }
@@ -36,6 +38,9 @@ type Frame struct {
 	// Sending takes its own reference. The receiver must call Payload.Free.
 	Payload mem.BufferSlice
 }
+
+// GetFrame lets the codec decode into a type that embeds Frame.
+func (frame *Frame) GetFrame() *Frame { return frame }
 
 type frameCodec struct{}
 
@@ -65,14 +70,15 @@ func (frameCodec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (frameCodec) Unmarshal(data mem.BufferSlice, value any) error {
-	frame, isFrame := value.(*Frame)
+	target, isFrame := value.(interface{ GetFrame() *Frame })
 	if !isFrame {
 		return fmt.Errorf("codec %s cannot decode %T", codecName, value)
 	}
+	frame := target.GetFrame()
 	var prefix [framePrefixSize]byte
 	data.CopyTo(prefix[:])
 	headSize := framePrefixSize + int(binary.LittleEndian.Uint16(prefix[:]))
-	if headSize > min(data.Len(), framePrefixSize+MaxFrameHeadSize) {
+	if headSize > min(data.Len(), MaxPayloadOffset) {
 		return fmt.Errorf("frame of %d bytes declares a head of %d bytes", data.Len(), headSize)
 	}
 	if frame.Message != nil {

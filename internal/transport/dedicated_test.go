@@ -149,7 +149,11 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{byte(frameMessage), 0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		reader := bytes.NewReader(encoded)
-		if _, body, err := readFrame(reader, new([frameHeaderSize]byte)); err == nil {
+		_, size, err := readFrameHeader(reader, new([frameHeaderSize]byte))
+		if err != nil {
+			return
+		}
+		if body, err := readFrameBody(reader, size); err == nil {
 			require.True(t, bytes.HasSuffix(encoded[:len(encoded)-reader.Len()], *body))
 			bufferPool.Put(body)
 		}

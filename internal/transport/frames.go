@@ -53,6 +53,8 @@ type frameConnection struct {
 	readHeader [frameHeaderSize]byte
 	// hasRead and hasWritten record progress in the current keepalive period.
 	hasRead, hasWritten atomic.Bool
+	// isAwaitingAdmission is set while the holder of readLock does not read, so that the peer does not count as silent.
+	isAwaitingAdmission atomic.Bool
 }
 
 // newFrameConnection owns secured and the socket below it. Its goroutine joins goroutines.
@@ -91,7 +93,7 @@ func (connection *frameConnection) watchPeer(keepalives *sync.WaitGroup) {
 			return
 		case <-ticker.C:
 		}
-		if connection.hasRead.Swap(false) || len(connection.readLock) == 0 {
+		if connection.hasRead.Swap(false) || len(connection.readLock) == 0 || connection.isAwaitingAdmission.Load() {
 			silentCount = -1
 		}
 		if !connection.hasWritten.Swap(false) && len(connection.writeLock) == 0 {
@@ -183,9 +185,7 @@ func decodeBody(codec encoding.CodecV2, body *[]byte, value any) error {
 // receiveValue decodes the next frame, which must be of expectedKind, into value.
 // If the peer ends its direction instead, it returns io.EOF or the peer's status.
 func (connection *frameConnection) receiveValue(expectedKind frameKind, codec encoding.CodecV2, value any) error {
-	connection.readLock <- struct{}{}
-	kind, body, err := readFrame(connection, &connection.readHeader)
-	<-connection.readLock
+	kind, body, err := connection.receiveFrame(value)
 	if err != nil {
 		return connection.fail(err)
 	}
@@ -209,26 +209,47 @@ func (connection *frameConnection) receiveValue(expectedKind frameKind, codec en
 	}
 }
 
-// readFrame returns the next frame that is not a keepalive. Its body is a buffer of bufferPool.
-func readFrame(reader io.Reader, header *[frameHeaderSize]byte) (frameKind, *[]byte, error) {
+// receiveFrame returns the next frame, which is meant for value. Its body is a buffer of bufferPool.
+func (connection *frameConnection) receiveFrame(value any) (frameKind, *[]byte, error) {
+	connection.readLock <- struct{}{}
+	defer func() { <-connection.readLock }()
+	kind, size, err := readFrameHeader(connection, &connection.readHeader)
+	if err != nil {
+		return 0, nil, err
+	}
+	var body *[]byte
+	if admitter, isAdmitter := value.(MessageAdmitter); isAdmitter && kind == frameMessage {
+		body, err = connection.readAdmittedBody(admitter, size)
+	} else {
+		body, err = readFrameBody(connection, size)
+	}
+	return kind, body, err
+}
+
+// readFrameHeader returns the kind and the body's size of the next frame that is not a keepalive.
+func readFrameHeader(reader io.Reader, header *[frameHeaderSize]byte) (frameKind, int, error) {
 	for {
 		if _, err := io.ReadFull(reader, header[:]); err != nil {
-			return 0, nil, err
+			return 0, 0, err
 		}
 		kind, size := frameKind(header[0]), binary.BigEndian.Uint32(header[1:])
-		switch {
-		case size > MaxMessageSize || kind != frameMessage && size > maxHeaderSize:
-			return 0, nil, status.Errorf(codes.ResourceExhausted,
+		if size > MaxMessageSize || kind != frameMessage && size > maxHeaderSize {
+			return 0, 0, status.Errorf(codes.ResourceExhausted,
 				"frame of kind %d has %d bytes, limit is %d for a message and otherwise %d", kind, size, MaxMessageSize, maxHeaderSize)
-		case kind == frameKeepalive && size == 0:
-			continue
 		}
-		body := bufferPool.Get(int(size))
-		if _, err := io.ReadFull(reader, *body); err != nil {
-			return 0, nil, err
+		if kind != frameKeepalive || size != 0 {
+			return kind, int(size), nil
 		}
-		return kind, body, nil
 	}
+}
+
+// readFrameBody returns a buffer of bufferPool.
+func readFrameBody(reader io.Reader, size int) (*[]byte, error) {
+	body := bufferPool.Get(size)
+	if _, err := io.ReadFull(reader, *body); err != nil {
+		return nil, err
+	}
+	return body, nil
 }
 
 // fail closes the connection because of err, and returns the first cause as a gRPC status.

@@ -86,6 +86,8 @@ type Handler struct {
 	// Handle is called for one request at a time, and holds up the stream while it blocks. For an upload it
 	// reads at most Reference.Size bytes from data. It has the request answered once, then or later.
 	Handle func(ctx context.Context, incoming *Incoming, data io.Reader)
+	// Budget, unless nil, covers each batch from before its first byte is read until Handle has returned for its last request.
+	Budget Budget
 	// GetHealthDigest returns the value for chunkpb.TransferResults.
 	GetHealthDigest func() uint64
 }
@@ -95,6 +97,8 @@ type receiver struct {
 	results      *transport.Sender[result]
 	cancel       context.CancelCauseFunc
 	nextSequence uint64
+	// lastChunkSize is 0 before the first chunk. It tells the size class of the stream.
+	lastChunkSize int
 }
 
 // Serve is the receiving end of a Link's stream. It returns when the stream fails or
@@ -128,29 +132,48 @@ func sendResults(call grpc.ServerStream, results []result, healthDigest uint64) 
 
 func (receiver *receiver) receiveBatches(ctx context.Context, call grpc.ServerStream) (err error) {
 	for err == nil && ctx.Err() == nil {
-		var batch chunkpb.TransferBatch
-		frame := chunk.Frame{Message: &batch}
-		if err = call.RecvMsg(&frame); err == nil {
-			err = receiver.handleBatch(ctx, &batch, frame.Payload)
-			frame.Payload.Free()
-		}
+		err = receiver.receiveBatch(ctx, call)
 	}
 	return err
+}
+
+func (receiver *receiver) receiveBatch(ctx context.Context, call grpc.ServerStream) error {
+	var batch chunkpb.TransferBatch
+	frame := &budgetedFrame{Frame: chunk.Frame{Message: &batch}, ctx: ctx, budget: receiver.handler.Budget, lastChunkSize: receiver.lastChunkSize}
+	defer frame.release()
+	var target any = frame
+	if frame.budget == nil {
+		target = &frame.Frame
+	}
+	if err := call.RecvMsg(target); err != nil {
+		return err
+	}
+	if frame.refusal == nil {
+		return receiver.handleBatch(ctx, &batch, frame.Payload)
+	}
+	for _, header := range batch.Headers {
+		receiver.newIncoming(header).Answer(frame.refusal)
+	}
+	return nil
+}
+
+func (receiver *receiver) newIncoming(header *chunkpb.TransferHeader) *Incoming {
+	receiver.nextSequence++
+	return &Incoming{Header: header, receiver: receiver, sequence: receiver.nextSequence - 1}
 }
 
 func (receiver *receiver) handleBatch(ctx context.Context, batch *chunkpb.TransferBatch, payload mem.BufferSlice) error {
 	data := payload.Reader()
 	defer data.Close()
 	for _, header := range batch.Headers {
-		incoming, size := &Incoming{Header: header, receiver: receiver, sequence: receiver.nextSequence}, int(header.PaddingSize)
-		receiver.nextSequence++
+		incoming, size := receiver.newIncoming(header), int(header.PaddingSize)
 		if size == 0 {
 			var err error
 			if incoming.Reference, err = chunk.ParseReference(header.Reference); err != nil {
 				return err
 			}
 			if receiver.handler.HasData {
-				size = incoming.Reference.Size
+				size, receiver.lastChunkSize = incoming.Reference.Size, incoming.Reference.Size
 			}
 		}
 		sizeAfter := data.Remaining() - size

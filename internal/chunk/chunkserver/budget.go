@@ -36,13 +36,16 @@ func newByteBudget() (budget byteBudget) {
 	return budget
 }
 
-func (budget byteBudget) getShare(size int) *budgetShare { return budget[chunk.GetSizeClass(size)] }
-
 func getBudgetWeight(size int) int64 { return int64(chunk.GetMemoryWeight(size)) }
 
-// acquire waits in order of arrival, and fails with ErrUnavailable under overload.
+// acquire is Acquire for one chunk.
 func (budget byteBudget) acquire(ctx context.Context, size int) error {
-	share := budget.getShare(size)
+	return budget.Acquire(ctx, chunk.GetSizeClass(size), size)
+}
+
+// Acquire waits in order of arrival, and fails with ErrUnavailable under overload.
+func (budget byteBudget) Acquire(ctx context.Context, class chunk.SizeClass, size int) error {
+	share := budget[class]
 	if share.TryAcquire(getBudgetWeight(size)) {
 		return nil
 	}
@@ -58,4 +61,12 @@ func (budget byteBudget) acquire(ctx context.Context, size int) error {
 	return nil
 }
 
-func (budget byteBudget) release(size int) { budget.getShare(size).Release(getBudgetWeight(size)) }
+func (budget byteBudget) release(size int) { budget.Release(chunk.GetSizeClass(size), size) }
+
+func (budget byteBudget) Release(class chunk.SizeClass, size int) {
+	budget[class].Release(getBudgetWeight(size))
+}
+
+func (budget byteBudget) HasWaiters(class chunk.SizeClass) bool {
+	return budget[class].waitingBytes.Load() > 0
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -257,6 +258,10 @@ type testClient struct {
 }
 
 func (cluster *testCluster) newClient(region volume.Region) *testClient {
+	return cluster.newClientWithConnections(region, func(connection net.Conn) net.Conn { return connection })
+}
+
+func (cluster *testCluster) newClientWithConnections(region volume.Region, wrapConnection func(net.Conn) net.Conn) *testClient {
 	t, regionName := cluster.t, netsim.Regions()[region]
 	settings, err := config.LoadClient(provision.GetClientPath(cluster.directory.Path, regionName))
 	require.NoError(t, err)
@@ -264,7 +269,14 @@ func (cluster *testCluster) newClient(region volume.Region) *testClient {
 	require.NoError(t, err)
 	cluster.clientCount++
 	name := fmt.Sprintf("client-%d", cluster.clientCount)
-	endpoint.Dial = cluster.network.NewHost(name, regionName).Dial
+	host := cluster.network.NewHost(name, regionName)
+	endpoint.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := host.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return wrapConnection(connection), nil
+	}
 	pool := transport.NewPool(endpoint, cluster.clusterMap.Get)
 	client := chunkclient.New(chunkclient.Config{Region: region, ClusterMap: cluster.clusterMap.Get, Pool: pool, Logger: cluster.newLogger(name)})
 	t.Cleanup(func() {

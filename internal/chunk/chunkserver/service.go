@@ -41,7 +41,8 @@ type chunksService struct {
 func (service chunksService) Upload(stream chunkpb.Chunks_UploadServer) error {
 	_, err := serveCall(service.server, func(replica *replica) (any, error) {
 		uploader := newUploader(stream.Context(), replica.transfers)
-		return nil, replica.transfers.serveStream(replica.ctx, stream, chunklink.Handler{HasData: true}, uploader.startUpload)
+		handler := chunklink.Handler{HasData: true, Budget: replica.transfers.receiveBudget}
+		return nil, replica.transfers.serveStream(replica.ctx, stream, handler, uploader.startUpload)
 	})
 	return err
 }

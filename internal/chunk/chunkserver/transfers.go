@@ -20,13 +20,15 @@ type transferHandler struct {
 	reporter *reporter
 	// Uploads that this node forwards wait for its peers' puts, so the two must not share a budget.
 	uploadBudget, putBudget, readBudget byteBudget
-	readers                             *workerPool
+	// receiveBudget covers the batches of uploads until they are copied into uploadBudget. The batches of puts are bounded by the peers' streams.
+	receiveBudget byteBudget
+	readers       *workerPool
 }
 
 func newTransferHandler(view *clusterView, garbage *garbageTracker, reporter *reporter) *transferHandler {
 	return &transferHandler{
 		openStore: view.openStore, view: view, garbage: garbage, reporter: reporter,
-		uploadBudget: newByteBudget(), putBudget: newByteBudget(), readBudget: newByteBudget(),
+		uploadBudget: newByteBudget(), putBudget: newByteBudget(), readBudget: newByteBudget(), receiveBudget: newByteBudget(),
 		readers: newWorkerPool(view.ctx, &view.users),
 	}
 }
