@@ -1,13 +1,15 @@
 """Trigger: the 300 mounts of one region each save one file of 28 MiB at the same time. The node has a cache_size of 64 MiB.
 Promise: a node needs twice cache_size plus 2 GiB (docs/operations/sizing.md), and an overload queues in the writers (docs/design/storage.md).
 Expected: the node's peak resident size stays below 2,176 MiB, although its cache is empty.
-Actual: each stream holds a received batch outside the upload budget, and up to 16 budgets may wait, which is 2 GiB for bulk chunks alone.
+With --cap, RLIMIT_DATA also enforces that size, and the node must survive.
 The script stops the writers after 15 s, and needs about 30 GB of memory. The control saves from 10 mounts.
 """
 
 import json
 import re
+import resource
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -22,13 +24,19 @@ SURGE_DURATION = 15
 
 
 def get_peak_resident_mib(pid: int) -> int:
-    return int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) >> 10
+    status_path = Path(f"/proc/{pid}/status")
+    sizes = re.findall(r"VmHWM:\s+(\d+)", status_path.read_text() if status_path.exists() else "")
+    if not sizes:
+        raise PromiseBroken("a running node", f"the exit of process {pid}")
+    return int(sizes[0]) >> 10
 
 
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4", "--capacity", "3GiB") as cluster:
         cluster.restart_with_setting("east-node-0", "cache_size", f"{CACHE_SIZE_MIB}MiB")
         node_pid = int((cluster.directory / "run/east-node-0.pid").read_text().split()[0])
+        if "--cap" in sys.argv:
+            resource.prlimit(node_pid, resource.RLIMIT_DATA, (MEMORY_LIMIT_MIB << 20, MEMORY_LIMIT_MIB << 20))
         configuration_path = cluster.directory / "clients/east/client.yaml"
         mount_points = [cluster.scratch / f"mount-{index}" for index in range(CONTROL_MOUNT_COUNT if is_control else MOUNT_COUNT)]
         processes = []

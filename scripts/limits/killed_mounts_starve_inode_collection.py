@@ -1,9 +1,7 @@
 """Trigger: 100,000 files of one directory are deleted while, every 15 s, a mount that has opened no file is killed.
-At the brief's churn, with a tenth of the containers killed as in `kivo bench --churn 3m`, that happens every 2 s.
+With a tenth of the containers killed as in `kivo bench --churn 3m`, that happens every 2 s.
 Promise: an unlinked inode is removed 10 s after no session has it open, or about 40 s after a mount died.
 Expected: 120 s after the deletion, statfs counts none of the files.
-Actual: every collection round waits 40 s for some dead mount, and a shard passes one batch of 65,536 inodes to every second round.
-So it removes under 800 inodes per second, half of what one spool deletes, and the backlog grows without bound.
 The control unmounts each of those mounts instead.
 """
 
