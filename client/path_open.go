@@ -25,14 +25,19 @@ func (client *Client) Create(ctx context.Context, name string) (*File, error) {
 // OpenFile opens a file with the flags of package os, O_DIRECTORY and O_NOFOLLOW.
 // No umask applies to mode. The methods of the File use ctx.
 func (client *Client) OpenFile(ctx context.Context, name string, flags int, mode fs.FileMode) (*File, error) {
+	return client.openFile(ctx, name, flags, flags, mode)
+}
+
+// openFile uses existingFlags instead of flags to open a regular file that exists.
+func (client *Client) openFile(ctx context.Context, name string, flags, existingFlags int, mode fs.FileMode) (*File, error) {
 	file := &File{ctx: ctx, inodes: client.inodes, name: name, isAppending: flags&os.O_APPEND != 0, mu: newContextMutex()}
-	if err := retryStale(func() error { return client.openInto(ctx, file, flags, mode) }); err != nil {
+	if err := retryStale(func() error { return client.openInto(ctx, file, flags, existingFlags, mode) }); err != nil {
 		return nil, wrapPathError("open", name, err)
 	}
 	return file, nil
 }
 
-func (client *Client) openInto(ctx context.Context, file *File, flags int, mode fs.FileMode) error {
+func (client *Client) openInto(ctx context.Context, file *File, flags, existingFlags int, mode fs.FileMode) error {
 	isCreating := flags&os.O_CREATE != 0
 	isExclusive := isCreating && flags&os.O_EXCL != 0
 	found, attributes, err := client.newWalker().resolve(ctx, file.name, !isExclusive && flags&syscall.O_NOFOLLOW == 0)
@@ -61,7 +66,7 @@ func (client *Client) openInto(ctx context.Context, file *File, flags int, mode 
 	case attributes.Mode&syscall.S_IFMT == syscall.S_IFLNK:
 		return syscall.ELOOP
 	}
-	file.handle, attributes, err = client.inodes.Open(ctx, attributes.Inode, flags)
+	file.handle, attributes, err = client.inodes.Open(ctx, attributes.Inode, existingFlags)
 	file.openSize = attributes.Size
 	return err
 }
@@ -92,12 +97,17 @@ func (client *Client) ReadFile(ctx context.Context, name string) ([]byte, error)
 }
 
 // WriteFile replaces the content of a file, or creates it with mode. The content is durable when it returns nil.
+// The truncation of an existing file commits with the first 4 MiB of data, unless the write buffer or a quota makes them wait.
 func (client *Client) WriteFile(ctx context.Context, name string, data []byte, mode fs.FileMode) error {
-	file, err := client.OpenFile(ctx, name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	file, err := client.openFile(ctx, name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, os.O_WRONLY, mode)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	if isTruncated := file.handle.flags&os.O_TRUNC != 0; isTruncated {
+		_, err = file.Write(data)
+	} else {
+		err = wrapPathError("write", name, file.handle.descriptor.Replace(ctx, data))
+	}
 	if closeErr := file.Close(); err == nil {
 		err = closeErr
 	}

@@ -107,6 +107,7 @@ Bugs:
 - [A torn upload was renamed to an absent name](bug-torn-upload-takes-absent-name.md)
 - [A truncation failed with ENOSPC](bug-truncation-after-lost-write.md)
 - [An incomplete file replaced a saved one](bug-unregistered-writers.md)
+- [A recall split `WriteFile` into a truncation and a write](bug-recall-splits-write-file.md)
 - [Lost writes that no call reported](bug-unreported-losses.md)
 
 ## Names, transactions and permissions

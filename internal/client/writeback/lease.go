@@ -24,8 +24,15 @@ func (owner *commit) setLease(lease *writelease.Lease) {
 
 // HandleRecall implements writelease.Config.OnRecall.
 func (table *Table) HandleRecall(inode volume.InodeID) {
-	if file := table.findFile(inode); file != nil {
-		file.startSync()
+	file := table.findFile(inode)
+	if file == nil {
+		return
+	}
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	// The next change finds the lease recalled. If that has to wait for the budget, dataDelay still seals the commit.
+	if unsealed := file.getUnsealedLocked(); unsealed == nil || !unsealed.awaitsData {
+		file.startSyncLocked()
 	}
 }
 
