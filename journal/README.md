@@ -364,6 +364,10 @@ Bugs:
 - [A leader with packet loss kept its groups for 20 s or more](bug-leader-behind-packet-loss.md)
 - [The leadership moved to a node that had just become slow](bug-leadership-moves-to-delayed-node.md)
 - [Logs kept for a down region filled the disk](bug-logs-fill-disk.md)
+- [Logs kept for a hung disk filled the leader's](bug-logs-for-hung-disk.md)
+- [Deletions under a snapshot exhausted the disks](bug-deletion-under-snapshot.md)
+- [A returning node had no space for its Raft snapshots](bug-catch-up-without-space.md)
+- [A damaged state had no space for its salvage](bug-salvage-without-space.md)
 - [A moved node could not announce its address](bug-moved-node-with-old-map.md)
 - [A rebuild stalled while the leader had no direct link to the learner](bug-rebuild-behind-failed-link.md)
 - [A rebuild mixed two histories, or waited for a removed node](bug-rebuild-from-mixed-histories.md)

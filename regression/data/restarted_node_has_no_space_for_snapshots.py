@@ -1,74 +1,47 @@
-"""On a full volume, a node that was stopped for 25 s never catches up, because the Raft snapshots do not fit beside its old state.
-
-Trigger: 4 shards. Files of 4,000 bytes fill the 2 GiB file systems (tmpfs) of east and west until ENOSPC. West is stopped
-cleanly, and started 25 s later. Nothing is written meanwhile. The control stops filling at about a third.
+"""Trigger: west's disk is full, 400 MiB of it one shard's state. West is stopped, and misses more of the log than the others keep.
+With --control west has enough space for a second copy of the state.
 Promise: a returning region catches up by itself.
-Expected: the volume is healthy again within 60 s. Each shard's state fits in west's free space.
-Actual: the leader has truncated all logs because space is short. It sends four snapshots at once, which fill west's disk,
-fail together and start again, or make west exit. West serves nothing, and the volume no longer survives the loss of east or europe.
+Expected: the volume is healthy within 90 s, and no write of west fails for lack of space.
+Actual, before the fix: west staged the Raft snapshot beside its old state until its disk was full, and then failed or exited, again and again.
 """
 
 import contextlib
-import shutil
-import subprocess
-import time
-from pathlib import Path
+import os
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from full_disks import ATTRIBUTE_NAMES, MIB, SHORT_ROUND_TRIPS, create_metadata, fill_disk, list_space_errors, move_to_small_disk, write_attributes
+from polling import poll_until, wait_until
 
-FILE_SYSTEM_SIZE = "2g"
-FILES_PER_TREE = 40_000
-MAX_TREE_COUNT, CONTROL_TREE_COUNT = 20, 3
-RECLAIM_DURATION = 12
-STOP_DURATION = 25
-RECOVERY_TIMEOUT = 60
-
-
-def move_to_tmpfs(cluster: DevCluster, directory: Path, cleanup: contextlib.ExitStack) -> None:
-    original = directory.rename(directory.with_name("original"))
-    directory.mkdir()
-    cluster.run_command("mount", "-t", "tmpfs", "-o", f"size={FILE_SYSTEM_SIZE}", "tmpfs", directory)
-    cleanup.callback(subprocess.run, ["umount", "--lazy", directory])
-    shutil.copytree(original, directory, dirs_exist_ok=True)
-
-
-def create_trees(cluster: DevCluster, tree_count: int) -> None:
-    """Returns early at the second ENOSPC. The first can be due to logs that are about to be truncated."""
-    refusal_count = 0
-    arguments = ["--config", cluster.directory / "clients/east/client.yaml", "--files", str(FILES_PER_TREE), "--file-size", "4000"]
-    for index in range(tree_count):
-        result = cluster.run_kivo("populate", *arguments, "--files-per-directory", "256", f"/tree-{index}", check=False)
-        if "no space left" not in result.stdout + result.stderr:
-            result.check_returncode()
-        elif (refusal_count := refusal_count + 1) == 2:
-            return
-        else:
-            time.sleep(RECLAIM_DURATION)
+NODE = "west-node-0"
+RECOVERY_TIMEOUT = 90
 
 
 def check(is_control: bool) -> None:
-    with DevCluster("--shards", "4") as cluster, contextlib.ExitStack() as cleanup:
-        cluster.inject_fault("stop", "all")
-        for region in ("east", "west"):
-            move_to_tmpfs(cluster, cluster.directory / f"nodes/{region}-node-0/data", cleanup)
-        for region in ("east", "west", "europe"):
-            cluster.write_setting(f"{region}-node-0", "cache_size", "64MiB")
-        cluster.inject_fault("start", "all")
-        cleanup.callback(cluster.inject_fault, "kill", "all")
-        cluster.run_kivo("status", "--wait-healthy", "60s")
-        create_trees(cluster, CONTROL_TREE_COUNT if is_control else MAX_TREE_COUNT)
-        cluster.run_kivo("status", "--wait-healthy", "60s")
+    with DevCluster("--shards", "1", "--rtt", SHORT_ROUND_TRIPS) as cluster, contextlib.ExitStack() as cleanup:
+        paths = create_metadata(cluster.east / "files", 400 * MIB)
+        move_to_small_disk(cluster, NODE, cleanup)
+        cluster.inject_fault("stop", NODE)
+        if not is_control:
+            fill_disk(cluster, NODE, 200 * MIB)
+        # A group keeps 128 MiB of log for a replica that is down. A stop flushes the state, below which the log is truncated.
+        write_attributes(paths[: len(paths) * 2 // 5])
+        for node in ("europe-node-0", "east-node-0"):
+            cluster.inject_fault("stop", node)
+            cluster.inject_fault("start", node)
+            wait_until(lambda: 0 < cluster.sum_metric(node, "kivo_raft_log_bytes") < 128 * MIB, f"{node} has truncated its log", interval=0.2)
+        cluster.inject_fault("start", NODE)
 
-        cluster.inject_fault("stop", "west")
-        print(f"west has {shutil.disk_usage(cluster.directory / 'nodes/west-node-0/data').free >> 20} MiB free")
-        time.sleep(STOP_DURATION)
-        cluster.inject_fault("start", "west")
-        status = cluster.run_kivo("status", "--wait-healthy", f"{RECOVERY_TIMEOUT}s", check=False)
-        if status.returncode:
-            print(status.stdout)
-            failure_count = sum(path.read_text().count("no space left") for path in cluster.directory.glob("logs/*-node-0.log"))
-            problems = " ".join(status.stdout.partition("Problems:")[2].partition("Warnings:")[0].split())
-            raise PromiseBroken(f"a healthy volume within {RECOVERY_TIMEOUT} s", f"{failure_count} logged ENOSPC errors, and: {problems}")
+        def is_healthy() -> bool:
+            return cluster.run_kivo("status", "--wait-healthy", "2s", check=False).returncode == 0
+
+        has_recovered = poll_until(lambda: list_space_errors(cluster, "east-node-0") + list_space_errors(cluster, NODE) or is_healthy(), RECOVERY_TIMEOUT)
+        if has_recovered is not True:
+            raise PromiseBroken(f"a healthy volume within {RECOVERY_TIMEOUT} s", str(has_recovered or cluster.run_kivo("status", check=False).stdout))
+        if "installed snapshot" not in (cluster.directory / f"logs/{NODE}.log").read_text():
+            raise RuntimeError("west has caught up without a snapshot")
+        for path in paths[::50]:
+            if os.getxattr(cluster.west / path.relative_to(cluster.east), ATTRIBUTE_NAMES[0]) != os.getxattr(path, ATTRIBUTE_NAMES[0]):
+                raise PromiseBroken(f"equal attributes of {path.name} in both regions", "different ones")
 
 
 run_script(check)

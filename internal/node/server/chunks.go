@@ -32,7 +32,7 @@ func (node *Node) startChunks() (err error) {
 	node.chunks, err = chunkserver.Open(chunkserver.Config{
 		Node:              node.ID,
 		Region:            node.Region,
-		FS:                node.FS,
+		FS:                node.getUnreservedFS(),
 		Directory:         node.DataPath(chunkDirectoryName),
 		Capacity:          int64(node.Config.Capacity),
 		RepairRate:        int(node.Config.RepairRate),

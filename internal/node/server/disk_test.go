@@ -120,6 +120,41 @@ func TestFullDiskInAnotherRegionRefusesOnlyGrowth(t *testing.T) {
 	})
 }
 
+func TestExhaustedDiskRefusesChangesUntilTheSnapshotIsDeleted(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	options := testcluster.Options{WrapFS: func(name string, disk vfs.FS) vfs.FS {
+		if name != "europe-node-0" {
+			return disk
+		}
+		return sizedFS{disk, &isFull}
+	}}
+	testcluster.Run(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		ctx, writer := t.Context(), testclient.Connect(t, cluster, "west")
+		require.NoError(t, writer.Mkdir(ctx, "directory", 0o755))
+		require.NoError(t, writer.WriteFile(ctx, "file", []byte("content"), 0o644))
+		snapshot := testclient.CreateSnapshot(t, cluster, "hourly")
+		isFull.Store(true)
+		time.Sleep(5 * time.Second)
+
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.Remove(ctx, "file")))
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.Remove(ctx, "directory")))
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.Rename(ctx, "file", "directory/file")))
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.Truncate(ctx, "file", 0)))
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.Chmod(ctx, "file", 0o600)))
+		content, err := testclient.Connect(t, cluster, "east").ReadFile(ctx, "file")
+		require.NoError(t, err)
+		require.Equal(t, "content", string(content))
+
+		snapshots := testclient.ConnectSnapshots(t, cluster, cluster.Admin(), "east-node-0")
+		_, err = snapshots.DeleteSnapshot(ctx, snapshot.Id)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, writer.Remove(ctx, "file"))
+		require.NoError(t, writer.Remove(ctx, "directory"))
+	})
+}
+
 func TestDeletedMetadataIsReclaimedOnFullDisk(t *testing.T) {
 	t.Parallel()
 	const fileCount, liveSize = 256, 256 * volume.MaxInlineSize

@@ -39,6 +39,7 @@ func (node *Node) startMaintenance() error {
 	node.Go(func(ctx context.Context) error {
 		maintenance.Run(ctx, maintenance.Config{
 			ShardCount: node.Config.Cluster.ShardCount, Shards: shards, Chunks: node.chunks, Logger: node.Logger, Registerer: node.Metrics,
+			IsShardFull: node.isShardFull,
 			CollectOpenInodes: func(ctx context.Context, candidates []volume.InodeID) (func(volume.InodeID) bool, error) {
 				isOpen, err := node.control.CollectOpenInodes(ctx, candidates)
 				return func(inode volume.InodeID) bool { return isOpen[inode] }, err

@@ -19,3 +19,19 @@ func (operation *NamespaceOperation) IsGrowing() bool {
 	}
 	return false
 }
+
+// MayAddHistory reports whether the operation starts a change of rows that a snapshot may keep. That takes space even if it removes them.
+// What only finishes an earlier change, or records lost writes, does not count: its number is bounded, and it must not fail.
+func (operation *NamespaceOperation) MayAddHistory() bool {
+	switch kind := operation.GetKind().(type) {
+	case *NamespaceOperation_Write:
+		write := kind.Write
+		return !write.GetMarksLostWrites() && write.GetLostCreate() == nil &&
+			(write.GetAttributes() != nil || write.GetAllocation() != nil || write != nil && write.TruncateSize != nil)
+	case *NamespaceOperation_SetXattr, *NamespaceOperation_Transaction:
+		return true
+	case *NamespaceOperation_Batch:
+		return slices.ContainsFunc(kind.Batch.GetOperations(), (*NamespaceOperation).MayAddHistory)
+	}
+	return false
+}

@@ -1016,13 +1016,15 @@ func (x *SnapshotPart) GetTrailer() *SnapshotTrailer {
 }
 
 type SnapshotHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	From          uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"fixed64,4,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Applied       *AppliedState          `protobuf:"bytes,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Group   uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	From    uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	To      uint64                 `protobuf:"fixed64,4,opt,name=to,proto3" json:"to,omitempty"`
+	Term    uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Applied *AppliedState          `protobuf:"bytes,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The estimated bytes of the state on the sender's disk, or 0 if that is not known.
+	Size          uint64 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,6 +1099,13 @@ func (x *SnapshotHeader) GetApplied() *AppliedState {
 		return x.Applied
 	}
 	return nil
+}
+
+func (x *SnapshotHeader) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 type SnapshotTrailer struct {
@@ -1282,14 +1291,15 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\fSnapshotPart\x126\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.kivo.raftgroup.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x129\n" +
-	"\atrailer\x18\x03 \x01(\v2\x1f.kivo.raftgroup.SnapshotTrailerR\atrailer\"\xb0\x01\n" +
+	"\atrailer\x18\x03 \x01(\v2\x1f.kivo.raftgroup.SnapshotTrailerR\atrailer\"\xc4\x01\n" +
 	"\x0eSnapshotHeader\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x126\n" +
-	"\aapplied\x18\x06 \x01(\v2\x1c.kivo.raftgroup.AppliedStateR\aapplied\"#\n" +
+	"\aapplied\x18\x06 \x01(\v2\x1c.kivo.raftgroup.AppliedStateR\aapplied\x12\x12\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"#\n" +
 	"\x0fSnapshotTrailer\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\"\x10\n" +
 	"\x0eSnapshotResult2b\n" +

@@ -48,8 +48,7 @@ func (s *service) executeCompletions(
 		}
 		commands.Go(func() error {
 			defer commandSlots.Release(1)
-			_, err := s.Shards.Execute(ctx, shard, command)
-			return err
+			return s.completeWithinSpace(ctx, shard, command.Completions)
 		})
 	}
 	return commands.Wait()

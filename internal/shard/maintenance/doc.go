@@ -26,6 +26,8 @@
 //   - surveys: The progress of one pass over the files of cluster version 1. After: at once. Action: Add files with partly used chunks
 //     to rewrites.
 //
+// Orphans and erased ranges whose rows a snapshot keeps are collected at up to 32 MiB/s per node, and not while a replica's disk is full.
+//
 // A chunk that was uploaded but never committed is found by the chunk stores' sweep. It is deleted after its shard has logged that it
 // can no longer be referenced.
 //

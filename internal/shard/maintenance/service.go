@@ -12,6 +12,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/storage/disk"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -51,8 +52,10 @@ type Config struct {
 	// CollectOpenInodes returns a test of whether any session has one of candidates open.
 	// Each session reports after the call starts, or is fenced.
 	CollectOpenInodes func(ctx context.Context, candidates []volume.InodeID) (isOpen func(volume.InodeID) bool, err error)
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
+	// IsShardFull, if set, reports whether a replica of the shard has no disk space for a purpose.
+	IsShardFull func(volume.ShardID, disk.Purpose) bool
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 const pollInterval = 200 * time.Millisecond
@@ -62,6 +65,7 @@ type service struct {
 	metrics         *metrics
 	limits          rewriteLimits
 	rewriteWarnings rate.Sometimes
+	historyLimiter  *rate.Limiter
 }
 
 // shardState belongs to the goroutine of Run.
@@ -74,6 +78,7 @@ type shardState struct {
 // Run maintains the shards that the node leads, until ctx ends.
 func Run(ctx context.Context, config Config) {
 	s := &service{Config: config, metrics: newMetrics(config.Registerer), limits: newRewriteLimits(), rewriteWarnings: rate.Sometimes{Interval: time.Minute}}
+	s.historyLimiter = rate.NewLimiter(historyCopyRate, historyCopyBurstSize)
 	shards := make([]*shardState, config.ShardCount)
 	for id := range shards {
 		shards[id] = &shardState{id: volume.ShardID(id)}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 )
 
 // A replica that has lost its state, but neither its log nor its vote, has forgotten nothing that Raft relies on. So it keeps
@@ -61,9 +63,45 @@ func (replica *replica) installLostState(snapshot *StagedSnapshot) {
 func (slot *groupSlot) restartWithState() {
 	replica, snapshot := slot.replica, slot.replica.snapshot
 	replica.logger.Info("installed snapshot", "index", snapshot.Applied.Index)
-	replica.snapshot, slot.isLoadDue = nil, true
+	replica.snapshot = nil
+	slot.stopAndAwaitWrites()
+	snapshot.onFinished(nil)
+}
+
+func (slot *groupSlot) stopAndAwaitWrites() {
+	slot.isLoadDue = true
 	slot.stopReplica()
 	slot.busyCount++
 	slot.shared.submitWrite(LogWrite{onDurable: func() { slot.busyCount-- }})
-	snapshot.onFinished(nil)
 }
+
+// ReleaseState stops the receiver of header, so that its state can be deleted to make space for that snapshot. It calls onStopped
+// once, and if the error is nil, FinishStateRelease must follow. The replica keeps its log and its vote, like any that has lost its state.
+//
+// Only a state that the group no longer needs is released. The snapshot has a committed entry that this log lacks, so a quorum without
+// this replica has stored that entry and all before it, and this replica cannot be elected.
+func (node *Node) ReleaseState(now time.Time, header *raftgrouppb.SnapshotHeader, onStopped func(error)) {
+	node.shared.now = now
+	replica, err := node.findReceiver(header)
+	if err != nil {
+		onStopped(err)
+		return
+	}
+	applied, slot := header.Applied, replica.slot
+	switch {
+	case replica.isStateLost():
+	case replica.pendingWriteCount > 0:
+		onStopped(fmt.Errorf("replica %x of %s is writing its log", header.To, slot.group))
+		return
+	case applied.Index <= replica.record.CommitIndex || replica.getTerm(applied.Index) == applied.Term:
+		// Raft restores no such snapshot, and tells the leader how far the log reaches.
+		replica.stepSnapshot(header)
+		onStopped(fmt.Errorf("replica %x of %s needs no snapshot with index %d", header.To, slot.group, applied.Index))
+		return
+	}
+	slot.stopAndAwaitWrites()
+	slot.onStateReleased = func() { onStopped(nil) }
+}
+
+// FinishStateRelease lets the replica that ReleaseState has stopped start again, on what the stores then hold.
+func (node *Node) FinishStateRelease(group GroupID) { node.slotsByID[uint32(group)].busyCount-- }

@@ -26,8 +26,10 @@ type groupSlot struct {
 	failure *Failure
 	// resetRecord is set between resetReplica and the start of the empty replica.
 	resetRecord *raftgrouppb.ReplicaRecord
-	// isLoadDue is set between restartWithState and the start of the replica.
+	// isLoadDue is set between stopAndAwaitWrites and the start of the replica.
 	isLoadDue bool
+	// onStateReleased is set between ReleaseState and the end of the replica's last work.
+	onStateReleased func()
 	// comparisonTime, if set, is when to ask for a comparison, unless the running replica has had one.
 	comparisonTime time.Time
 	// onCompared, if set, receives the next comparison of the group's replicas.
@@ -159,6 +161,10 @@ func (slot *groupSlot) maintain() {
 	isMember := clustermap.IsMember(slot.shared.getPlacement(slot.group), slot.shared.ID)
 	switch replica := slot.replica; {
 	case slot.busyCount > 0 || !slot.shared.Environment.HasMachine(slot.group) || slot.failure != nil && isMember:
+	case slot.onStateReleased != nil:
+		slot.busyCount++
+		slot.onStateReleased()
+		slot.onStateReleased = nil
 	case slot.isLoadDue:
 		slot.load()
 	case slot.resetRecord != nil:

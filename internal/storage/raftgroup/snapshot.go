@@ -117,26 +117,39 @@ func NewStagedSnapshot(header *raftgrouppb.SnapshotHeader, data any, onFinished 
 func (node *Node) OfferSnapshot(now time.Time, snapshot *StagedSnapshot) {
 	node.shared.now = now
 	header := snapshot.header
-	replica := node.getReplica(header.Group, header.To)
-	sender := node.peers.getPeer(getReplicaNode(header.From))
-	if replica == nil || replica.snapshot != nil || !node.peers.canExchange(sender) || sender.isAbandoned() {
-		snapshot.onFinished(fmt.Errorf("replica %x of %s is not running", header.To, GroupID(header.Group)))
+	replica, err := node.findReceiver(header)
+	if err != nil {
+		snapshot.onFinished(err)
 		return
 	}
-	replica.process()
 	if replica.isStateLost() {
 		replica.installLostState(snapshot)
 		return
 	}
 	replica.offeredSnapshot = snapshot
-	replica.step(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: &header.From, To: &header.To, Term: &header.Term, Snapshot: toRaftSnapshot(snapshot.Applied),
-	})
-	replica.process()
+	replica.stepSnapshot(header)
 	replica.offeredSnapshot = nil
 	if replica.snapshot == nil {
 		snapshot.onFinished(nil)
 	}
+}
+
+func (replica *replica) stepSnapshot(header *raftgrouppb.SnapshotHeader) {
+	replica.step(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: &header.From, To: &header.To, Term: &header.Term, Snapshot: toRaftSnapshot(header.Applied),
+	})
+	replica.process()
+}
+
+// findReceiver returns the replica that header addresses, with no input left to process, if it may take a snapshot from that sender.
+func (node *Node) findReceiver(header *raftgrouppb.SnapshotHeader) (*replica, error) {
+	replica := node.getReplica(header.Group, header.To)
+	sender := node.peers.getPeer(getReplicaNode(header.From))
+	if replica == nil || replica.snapshot != nil || !node.peers.canExchange(sender) || sender.isAbandoned() {
+		return nil, fmt.Errorf("replica %x of %s is not running", header.To, GroupID(header.Group))
+	}
+	replica.process()
+	return replica, nil
 }
 
 // beginSnapshotInstall starts step 2 for the offered snapshot, which Raft has accepted in message.

@@ -13,31 +13,50 @@ import (
 // It must be longer than a snapshot transfer, or the follower needs another snapshot.
 const catchUpLogFactor = 16
 
-// TruncateLog takes the applied state of group that a crash would leave, and whether the file system is short of space.
-func (node *Node) TruncateLog(now time.Time, group GroupID, durable *raftgrouppb.AppliedState, isSpaceShort bool) {
+// LogSpace is the disk space for the logs of all groups together, in bytes.
+type LogSpace struct {
+	// FreeSize is by how much they may grow, and is negative if they must shrink.
+	FreeSize int64
+	// MinSize is what they may always hold, so that a short absence from a full volume needs no snapshot.
+	MinSize int64
+}
+
+// TruncateLogs takes the applied state of each group that a crash would leave.
+// While the logs together exceed space, no group keeps more than an equal share of it for other replicas.
+func (node *Node) TruncateLogs(now time.Time, durableStates map[GroupID]*raftgrouppb.AppliedState, space LogSpace) {
 	node.shared.now = now
-	if replica := node.getReplica(uint32(group), durable.Replica); replica != nil {
-		replica.truncateLog(durable.Index, isSpaceShort)
+	var totalSize, replicaCount int64
+	for replica := range node.visitReplicas {
+		totalSize, replicaCount = totalSize+int64(replica.size), replicaCount+1
+	}
+	maxSize := catchUpLogFactor * node.shared.MaxLogSize
+	if budget := max(totalSize+space.FreeSize, space.MinSize); totalSize > budget {
+		maxSize = min(maxSize, uint64(budget/replicaCount))
+	}
+	for replica := range node.visitReplicas {
+		if durable := durableStates[replica.group]; durable.GetReplica() == replica.id {
+			replica.truncateLog(durable.Index, maxSize)
+		}
 	}
 }
 
-// truncateLog deletes entries up to durableIndex, which a restart no longer
-// needs. Entries that another replica lacks are kept within the size limit, so
-// that it catches up in time proportional to what it missed. While space is short, they
-// are kept only by a leader and for a connected replica, because a snapshot can replace them.
-func (replica *replica) truncateLog(durableIndex uint64, isSpaceShort bool) {
+// truncateLog deletes entries up to durableIndex, which a restart no longer needs. Entries that another replica lacks are kept, so
+// that it catches up in time proportional to what it missed. Beyond MaxLogSize only a leader keeps them, for a connected replica.
+// At most about maxSize bytes are kept for any replica, because a snapshot can replace them.
+func (replica *replica) truncateLog(durableIndex, maxSize uint64) {
 	if replica.snapshot != nil {
 		return
 	}
 	// Before it campaigns, Raft reads the log from the applied index that it knows, which lags the state's.
 	replica.acknowledgeApplied()
 	index := min(durableIndex, replica.rawNode.BasicStatus().Applied)
-	switch limit := replica.shared.MaxLogSize; {
-	case replica.size <= limit && !isSpaceShort:
+	switch {
+	case replica.size <= min(replica.shared.MaxLogSize, maxSize):
 		index = min(index, replica.replicatedIndex)
-	case replica.size <= catchUpLogFactor*limit && replica.leadership != nil:
+	case replica.leadership != nil:
+		maxEntryCount := uint64(float64(replica.lastIndex-replica.truncatedIndex) * min(float64(maxSize)/float64(replica.size), 1))
 		replica.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if replica.peers.isConnected(getReplicaNode(id)) {
+			if replica.peers.isConnected(getReplicaNode(id)) && progress.Next+maxEntryCount > replica.lastIndex {
 				index = min(index, progress.Next-1)
 			}
 		})

@@ -13,11 +13,12 @@
 //
 // After a crash, the state returns to its last flush and the log is applied again, so the log is truncated only below that flush. A
 // group keeps up to 128 MiB more for a replica that is down, and up to 2 GiB for one that is catching up. While the file system is
-// short of space, it keeps nothing for one that is down. A replica that is further behind gets a snapshot, which is streamed with
+// short of space, all groups share a quarter of a reserve step for that. A replica that is further behind gets a snapshot, which is streamed with
 // zstd, checksummed and installed atomically.
 //
 // Every 2 minutes, a node compacts state/ if a quarter of it, and at least 32 MiB, is deleted. When its file system is short of space
-// it checks every 10 s, flushes first, and compacts from a sixteenth. log/ keeps up to about 160 MiB of files for reuse.
+// it checks every 10 s, or each second if it is full, flushes often, and compacts from a sixteenth. log/ keeps up to about 160 MiB of
+// files for reuse. disk.Purpose lists what each writer leaves free.
 //
 // # The event loop
 //

@@ -106,9 +106,10 @@ type Host struct {
 	receivedSize atomic.Int64
 	status       atomic.Pointer[raftgroup.Status]
 
-	// snapshotSenders is a semaphore. A group receives one snapshot at a time.
+	// snapshotSenders is a semaphore.
 	snapshotSenders                  chan struct{}
-	snapshotReceivers                [raftgroup.ControlGroup + 1]atomic.Bool
+	staging                          stagingAccount
+	stagingRefusalLog                rate.Sometimes
 	snapshotLimiter, checksumLimiter *rate.Limiter
 }
 
@@ -128,7 +129,7 @@ func Open(config Config) (*Host, error) {
 		config: &config, store: store, events: newQueue[event](), logWriter: newLogWriter(),
 		runners: make(map[*raftgroup.Handle]*machineRunner), transfers: make(map[*raftgroup.SnapshotTransfer]context.CancelFunc),
 		snapshotSenders: make(chan struct{}, maxSnapshotSenderCount), checksumLimiter: rate.NewLimiter(checksumScanRate, checksumScanStep),
-		snapshotLimiter: rate.NewLimiter(snapshotScanRate, snapshotPartSize),
+		snapshotLimiter: rate.NewLimiter(snapshotScanRate, snapshotPartSize), stagingRefusalLog: rate.Sometimes{Interval: time.Minute},
 	}
 	if failure := store.runUntilFailure(func() { err = host.openNode() }); failure != nil || err != nil {
 		return nil, errors.Join(failure, err, store.close())

@@ -100,6 +100,7 @@ func (batch logBatch) DeleteEntries(group raftgroup.GroupID, start, end uint64) 
 func (store *storage) WriteLog(encode func(raftgroup.LogBatch)) {
 	batch := logBatch{store, store.log.NewBatch()}
 	encode(batch)
+	store.unflushedSize.Add(int64(batch.batch.Len()))
 	store.check(batch.batch.Commit(pebble.Sync))
 	store.check(batch.batch.Close())
 }

@@ -1,18 +1,15 @@
 package rafthost
 
 import (
-	"context"
 	"errors"
 	"os"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kivane/kivo/internal/storage/disk"
 	"github.com/kivane/kivo/internal/storage/kv"
-	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
 // Rebuilding a replica needs both other replicas of its group, so corruption costs as few replicas as possible. A corrupt state
@@ -25,7 +22,7 @@ const (
 	corruptMarkerName = "CORRUPT"
 	// corruptStateMarkerName makes it quarantine the state database, and then becomes salvageMarkerName.
 	corruptStateMarkerName = "CORRUPT-STATE"
-	// salvageMarkerName makes it copy the readable groups out of the quarantine.
+	// salvageMarkerName makes it copy the readable groups out of the quarantine, from the key that the file holds.
 	salvageMarkerName = "SALVAGE"
 )
 
@@ -72,6 +69,19 @@ func (store *storage) removeMarker(name string) error {
 
 func (store *storage) quarantineMarkedDatabases() error {
 	err := store.runIfExists(corruptStateMarkerName, func() error {
+		// The copy of an unfinished salvage may end inside a group, so it must never be the source of another.
+		// The salvage continues into an empty database, and what it had copied counts as lost.
+		return store.runIfExists(salvageMarkerName, func() error {
+			if err := errors.Join(store.config.FileSystem.RemoveAll(store.getPath(stateDirectoryName)), store.syncDirectory()); err != nil {
+				return err
+			}
+			return store.removeMarker(corruptStateMarkerName)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	err = store.runIfExists(corruptStateMarkerName, func() error {
 		if err := store.quarantineDatabases(stateDirectoryName); err != nil {
 			return err
 		}
@@ -104,62 +114,4 @@ func (store *storage) quarantineDatabases(names ...string) error {
 		}
 	}
 	return errors.Join(disk.SyncDirectory(fileSystem, quarantine), store.syncDirectory())
-}
-
-// isDamage is false for nil, and for failures that say nothing about the files, such as a lack of memory or of descriptors.
-func isDamage(err error) bool {
-	return err != nil && (!errors.As(err, new(syscall.Errno)) || disk.IsFileDamaged(err))
-}
-
-// salvageStates precedes every replica's start.
-func (store *storage) salvageStates() error {
-	return store.runIfExists(salvageMarkerName, func() error {
-		options := store.newStateOptions()
-		options.ReadOnly, options.DisableConsistencyCheck, options.DisableTableStats = true, true, true
-		options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // The default is fatal.
-		source, err := pebble.Open(store.getPath(quarantineDirectoryName, stateDirectoryName), options)
-		if isDamage(err) {
-			store.config.Logger.Error("no state is readable; rebuilding all replicas from their peers", "error", err)
-			return store.removeMarker(salvageMarkerName)
-		} else if err != nil {
-			return err
-		}
-		for group := 0; group <= int(raftgroup.ControlGroup) && err == nil; group++ {
-			err = store.salvageState(source, raftgroup.GroupID(group))
-		}
-		if err := errors.Join(err, source.Close()); err != nil {
-			return err
-		}
-		return store.removeMarker(salvageMarkerName)
-	})
-}
-
-// salvageState copies all of a group's state, or nothing if a part of it is damaged.
-func (store *storage) salvageState(source *pebble.DB, group raftgroup.GroupID) error {
-	span, tables := getStateSpan(group), &tableWriter{store: store, group: group}
-	var writeError error
-	iterator, readError := source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	if readError == nil {
-		for isValid := iterator.First(); isValid && writeError == nil; isValid = iterator.Next() {
-			value, err := iterator.ValueAndErr()
-			if err != nil {
-				break // Close returns err.
-			}
-			writeError = tables.addPair(iterator.Key(), value)
-		}
-		readError = iterator.Close()
-	}
-	writeError = errors.Join(writeError, tables.finishTable())
-	if isDamage(readError) {
-		store.config.Logger.Error("the state of a group is corrupt; rebuilding its replica from its peers", "group", group.String(), "error", readError)
-		for _, path := range tables.paths {
-			writeError = errors.Join(writeError, store.config.FileSystem.Remove(path))
-		}
-		return writeError
-	}
-	if err := errors.Join(readError, writeError); err != nil || len(tables.paths) == 0 {
-		return err
-	}
-	_, err := store.state.IngestAndExcise(context.Background(), tables.paths, nil, nil, span)
-	return err
 }

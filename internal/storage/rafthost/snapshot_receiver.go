@@ -40,25 +40,24 @@ func (service snapshotService) SendSnapshot(stream raftgrouppb.SnapshotTransfer_
 		host.metrics.invalidEnvelopeLog.Do(func() { host.config.Logger.Error("refused a snapshot", "error", err) })
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	isReceiving := &host.snapshotReceivers[header.Group]
-	if isReceiving.Swap(true) {
-		return status.Errorf(codes.Aborted, "%s is already receiving a snapshot", raftgroup.GroupID(header.Group))
+	group := raftgroup.GroupID(header.Group)
+	if err := host.reserveStaging(header); err != nil {
+		return err
 	}
-	defer isReceiving.Store(false)
+	defer host.staging.release(group)
 
-	tables, result := &tableWriter{store: host.store, group: raftgroup.GroupID(header.Group)}, make(chan error, 1)
+	tables, result := &tableWriter{store: host.store, group: group}, make(chan error, 1)
+	receive := func() (*raftgrouppb.SnapshotPart, error) {
+		if err := host.staging.recordProgress(group, tables.getWrittenSize(), host.store.measureSpace()); err != nil {
+			return nil, err
+		}
+		return stream.Recv()
+	}
 	snapshot := raftgroup.NewStagedSnapshot(header, tables, func(err error) { result <- err })
-	if err = tables.stageSnapshot(snapshot.Applied, part, stream.Recv); err == nil {
+	if err = tables.stageSnapshot(snapshot.Applied, part, receive); err == nil {
 		host.events.push(func(now time.Time) { host.node.OfferSnapshot(now, snapshot) })
-		select {
-		case refusal := <-result:
-			if refusal != nil {
-				err = status.Error(codes.FailedPrecondition, refusal.Error())
-			}
-		case <-host.ctx.Done():
-			return context.Canceled
-		case <-host.store.failed:
-			return status.Error(codes.Unavailable, "the metadata store has failed")
+		if err = host.awaitVerdict(result); err != nil && status.Code(err) != codes.FailedPrecondition {
+			return err // The files may still be in use.
 		}
 	}
 	for _, path := range tables.paths {
@@ -69,6 +68,21 @@ func (service snapshotService) SendSnapshot(stream raftgrouppb.SnapshotTransfer_
 		return err
 	}
 	return stream.SendAndClose(&raftgrouppb.SnapshotResult{})
+}
+
+// awaitVerdict returns the Node's refusal as codes.FailedPrecondition, and another error if the Host ends first.
+func (host *Host) awaitVerdict(result <-chan error) error {
+	select {
+	case refusal := <-result:
+		if refusal != nil {
+			return status.Error(codes.FailedPrecondition, refusal.Error())
+		}
+		return nil
+	case <-host.ctx.Done():
+		return context.Canceled
+	case <-host.store.failed:
+		return status.Error(codes.Unavailable, "the metadata store has failed")
+	}
 }
 
 // stageSnapshot writes part and the following ones to table files.
@@ -118,7 +132,17 @@ type tableWriter struct {
 	group raftgroup.GroupID
 	paths []string
 	table *sstable.Writer
-	size  int
+	// size is that of the pairs in table, and finishedSize that of the other files, in bytes.
+	size         int
+	finishedSize int64
+}
+
+// getWrittenSize returns about how many bytes the files have.
+func (tables *tableWriter) getWrittenSize() int64 {
+	if tables.table == nil {
+		return tables.finishedSize
+	}
+	return tables.finishedSize + int64(tables.table.Raw().EstimatedSize())
 }
 
 func (tables *tableWriter) addPair(key, value []byte) error {
@@ -148,6 +172,6 @@ func (tables *tableWriter) finishTable() error {
 	if table == nil {
 		return nil
 	}
-	tables.table = nil
+	tables.finishedSize, tables.table = tables.getWrittenSize(), nil
 	return table.Close()
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 	"github.com/kivane/kivo/internal/process/wait"
@@ -37,7 +39,12 @@ func (host *Host) startTransfer(transfer *raftgroup.SnapshotTransfer) {
 		start := time.Now()
 		err := host.sendSnapshot(ctx, transfer)
 		if err != nil {
-			logger.Warn("snapshot transfer failed", "error", err)
+			logFailure := func() { logger.Warn("snapshot transfer failed", "error", err) }
+			if status.Code(err) == codes.ResourceExhausted {
+				host.stagingRefusalLog.Do(logFailure)
+			} else {
+				logFailure()
+			}
 			_ = wait.Sleep(ctx, snapshotRetryDelay) // The outcome is reported even if ctx ends.
 		} else {
 			host.metrics.sentSnapshots.Inc()
@@ -70,6 +77,7 @@ func (host *Host) sendSnapshot(ctx context.Context, transfer *raftgroup.Snapshot
 	if err := transfer.SetAppliedState(view.applied); err != nil {
 		return err
 	}
+	transfer.Header.Size = host.store.estimateStateSize(raftgroup.GroupID(transfer.Header.Group))
 
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(snapshotPartSize))
 	if err != nil {

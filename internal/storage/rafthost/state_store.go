@@ -53,6 +53,18 @@ func (store *storage) DeleteState(group raftgroup.GroupID) {
 	store.check(store.state.DeleteRange(span.Start, span.End, pebble.NoSync))
 }
 
+// exciseState durably removes the state of group, and frees its tables without a compaction.
+func (store *storage) exciseState(group raftgroup.GroupID) error {
+	return store.state.Excise(context.Background(), getStateSpan(group))
+}
+
+// estimateStateSize returns the bytes of the tables of group, which include deleted keys.
+func (store *storage) estimateStateSize(group raftgroup.GroupID) uint64 {
+	size, err := store.state.EstimateDiskUsage([]byte{byte(group)}, []byte{byte(group), 0xff})
+	store.check(err)
+	return size
+}
+
 // stateView implements Snapshot.
 type stateView struct {
 	*kv.View
@@ -134,6 +146,7 @@ func (batch *stateBatch) close() {
 
 func (store *storage) commitState(batch *pebble.Batch, group raftgroup.GroupID, encodedAppliedState []byte) {
 	store.check(batch.Set(getAppliedStateKey(group), encodedAppliedState, nil))
+	store.unflushedSize.Add(int64(batch.Len()))
 	store.check(batch.Commit(pebble.NoSync))
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -35,6 +36,8 @@ type storage struct {
 	stateOptions *pebble.Options
 	// logBatches belongs to the log writer.
 	logBatches *kv.BatchChain
+	// unflushedSize is the bytes written to both databases since runTruncation last flushed the state.
+	unflushedSize atomic.Int64
 
 	backgroundErrorLog rate.Sometimes
 	failureOnce        sync.Once
@@ -73,6 +76,10 @@ func openStorage(config *Config) (*storage, error) {
 
 func (store *storage) getPath(names ...string) string {
 	return store.config.FileSystem.PathJoin(append([]string{store.config.Directory}, names...)...)
+}
+
+func (store *storage) measureSpace() disk.Space {
+	return disk.MeasureSpace(store.config.FileSystem, store.config.Directory)
 }
 
 func (store *storage) openDatabases() (err error) {

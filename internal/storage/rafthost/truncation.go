@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 	"github.com/kivane/kivo/internal/storage/disk"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
@@ -17,6 +18,12 @@ const (
 	// maxUnflushedGroupEntryCount is the same for one group, which applies on one core. That
 	// should take no longer than the region leases, for which a restarted shard waits anyway.
 	maxUnflushedGroupEntryCount = 30000
+	// While space is short, both stores are flushed at urgentFlushInterval, and once the reserve step divided by unflushedSizeDivisor
+	// has been written. The free space then shows what has been admitted, and the logs hold little that a restart needs.
+	urgentFlushInterval  = 10 * time.Second
+	unflushedSizeDivisor = 16
+	// minLogSizeDivisor divides the reserve step to give LogSpace.MinSize.
+	minLogSizeDivisor = 4
 )
 
 // runTruncation flushes the state, and tells the event loop how far each
@@ -31,17 +38,29 @@ func (host *Host) runTruncation(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		unflushedCount, isSpaceShort := uint64(0), disk.MeasureSpace(host.config.FileSystem, host.config.Directory).IsShort()
-		isFlushDue := time.Since(flushTime) >= host.config.Limits.FlushInterval
+		space, unflushedCount := host.store.measureSpace(), uint64(0)
+		isUrgent := space.IsShort() &&
+			(time.Since(flushTime) >= urgentFlushInterval || host.store.unflushedSize.Load() > space.GetReserveStep()/unflushedSizeDivisor)
+		isFlushDue := isUrgent || time.Since(flushTime) >= host.config.Limits.FlushInterval
+		durableStates := make(map[raftgroup.GroupID]*raftgrouppb.AppliedState)
 		for _, status := range host.GetStatus().Groups {
 			durable := host.store.readAppliedState(status.ID, true)
 			groupCount := status.AppliedIndex - min(durable.Index, status.AppliedIndex)
 			unflushedCount += groupCount
 			isFlushDue = isFlushDue || groupCount > maxUnflushedGroupEntryCount || unflushedCount > maxUnflushedEntryCount
-			host.events.push(func(now time.Time) { host.node.TruncateLog(now, status.ID, durable, isSpaceShort) })
+			durableStates[status.ID] = durable
+		}
+		logSpace := raftgroup.LogSpace{FreeSize: space.GetFreeBytes(disk.PurposeSpareCopy), MinSize: space.GetReserveStep() / minLogSizeDivisor}
+		host.events.push(func(now time.Time) { host.node.TruncateLogs(now, durableStates, logSpace) })
+		if isUrgent {
+			// Pebble deletes the tables of truncated entries only once their tombstones are flushed.
+			_, err := host.store.log.AsyncFlush()
+			host.store.check(err)
 		}
 		if isFlushDue {
+			flushedSize := host.store.unflushedSize.Load()
 			host.store.flushState(ctx)
+			host.store.unflushedSize.Add(-flushedSize)
 			flushTime = time.Now()
 			host.removeQuarantineIfRebuilt()
 		}
