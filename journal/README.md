@@ -406,6 +406,8 @@ Bugs:
 - [A partial or interrupted overwrite in a full tenant lost bytes](bug-partial-overwrite-in-full-tenant.md)
 - [A refilled log grew beyond the quota after a daemon restart](bug-refilled-log-regrows-beyond-quota.md)
 - [A batch that waited for a quota failed with `EINVAL`](bug-blocked-batch-keeps-intent.md)
+- [A restore reported `EDQUOT` before its own removals](bug-restore-refused-before-its-removals.md)
+- [A large extended attribute kept a file from a local copy](bug-large-xattr-drops-local-copy.md)
 - [A truncation after a daemon restart freed no quota](bug-trim-after-restart-frees-no-quota.md)
 - [An emptied file could be refilled only by plain writes after a new session](bug-new-session-refuses-preallocated-overwrite.md)
 - [Truncating an open log freed no quota](bug-truncation-of-open-log-frees-no-quota.md)

@@ -55,7 +55,7 @@ func (t *transfer) describeNewInode(source *entry, mode uint32) client.NewInode 
 
 var (
 	errNoACLs   = errors.New("the volume has no access control lists")
-	errNoXattrs = errors.New("the destination's file system does not support them")
+	errNoXattrs = errors.New("the destination's file system does not support them, or has no room for them")
 )
 
 // checkACL fails for an inode whose copy has the mode only, and so may grant other access.
@@ -95,6 +95,13 @@ func (t *transfer) canUpdate(current, source *entry) bool {
 	return hasOwner(current, expected) || expected.Xattrs[posix.CapabilityXattr] == nil
 }
 
+// isXattrUnsupported reports whether err, from setting an extended attribute of current, shows that its file system cannot store that.
+// ext4 answers ENOSPC for what exceeds one block, and others E2BIG or ERANGE.
+func isXattrUnsupported(current *entry, err error) bool {
+	isTooLarge := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.E2BIG) || errors.Is(err, syscall.ERANGE)
+	return errors.Is(err, syscall.ENOTSUP) || isTooLarge && !isInVolume(current.parent)
+}
+
 // copyAttributes gives the inode of current the attributes of a copy of source. It sets the time last.
 func (t *transfer) copyAttributes(ctx context.Context, source, current *entry) error {
 	expected := t.getExpected(source)
@@ -123,7 +130,7 @@ func (t *transfer) copyAttributes(ctx context.Context, source, current *entry) e
 	var unsupportedNames []string
 	for name, value := range expected.Xattrs {
 		if currentValue, isPresent := current.Xattrs[name]; !isPresent || !bytes.Equal(currentValue, value) {
-			if err := current.parent.setXattr(ctx, current, name, value); errors.Is(err, syscall.ENOTSUP) {
+			if err := current.parent.setXattr(ctx, current, name, value); isXattrUnsupported(current, err) {
 				unsupportedNames = append(unsupportedNames, name)
 			} else if err != nil {
 				return fmt.Errorf("%w %q: %w", errXattrRefused, name, err)

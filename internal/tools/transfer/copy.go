@@ -57,6 +57,10 @@ func (t *transfer) copyPaths(ctx context.Context, sourcePaths []string, destinat
 }
 
 func (t *transfer) copySources(ctx context.Context, sources []operand, destinationPath string) error {
+	return t.repeatAfterRefusals(ctx, func() error { return t.runPass(ctx, sources, destinationPath) })
+}
+
+func (t *transfer) runPass(ctx context.Context, sources []operand, destinationPath string) error {
 	destinations, err := t.resolveOperands(ctx, []string{destinationPath}, accessWrite)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,6 +35,34 @@ func (t *transfer) retryAfterRelease(ctx context.Context, parent directory, chan
 			return err
 		}
 	}
+}
+
+// refusal is a path that a quota has refused in the first pass.
+type refusal struct {
+	path string
+	err  error
+}
+
+// repeatAfterRefusals runs pass, and again if only a quota has refused paths and the pass has removed inodes.
+// So a sync or a restore reports EDQUOT only after all its removals, in whichever order it has reached them.
+func (t *transfer) repeatAfterRefusals(ctx context.Context, pass func() error) error {
+	t.defersRefusals = (t.command == commandSync || t.command == commandRestore) && !t.KeepsExisting
+	err := pass()
+	t.defersRefusals = false
+	if err != nil || len(t.refusals) == 0 || t.progress.Failed.Load() > 0 || t.releaseTime.Load() == nil || ctx.Err() != nil {
+		for _, refused := range t.refusals {
+			t.reportFailure(context.WithoutCancel(ctx), refused.path, refused.err)
+		}
+		return err
+	}
+	// The second pass visits no path that the first has not counted.
+	for _, counter := range []*atomic.Uint64{&t.progress.Scanned, &t.progress.Unchanged, &t.progress.Extra} {
+		defer counter.Store(counter.Load())
+	}
+	clear(t.hardLinks.groups)
+	clear(t.hardLinks.isTaken)
+	t.replacedLinks = replacedLinkTable{}
+	return pass()
 }
 
 // publishWithinQuota calls publish, again if the quota admits the copy of current later, or in place of the file that it replaces.

@@ -13,7 +13,7 @@ import (
 type inodePair struct{ source, existing client.Inode }
 
 // replacedLinkTable counts the names that the run takes from each hard-linked file of the destination.
-// Only a restore that a quota has refused fills it, once.
+// Only a restore that a quota has refused fills it, once in each pass.
 type replacedLinkTable struct {
 	once sync.Once
 	// removal is read-locked for each deletion, and locked for the walk, so that linkCounts and deletedCounts describe one state.

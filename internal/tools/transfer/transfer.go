@@ -136,6 +136,9 @@ type transfer struct {
 	keptLinkSearch, keptLinksFound chan struct{}
 	// releaseTime is that of the last removal or replacement of an inode, or nil.
 	releaseTime atomic.Pointer[time.Time]
+	// defersRefusals is set during the first pass. refusals, which callbackMu guards, then has up to maxFailureCount paths.
+	defersRefusals bool
+	refusals       []refusal
 	// overdraft counts the bytes of the replacements in progress beyond a quota.
 	overdraft        *semaphore.Weighted
 	replacedLinks    replacedLinkTable
@@ -241,6 +244,10 @@ func (t *transfer) reportFailure(ctx context.Context, path string, err error) {
 	}
 	t.callbackMu.Lock()
 	defer t.callbackMu.Unlock()
+	if t.defersRefusals && errors.Is(err, syscall.EDQUOT) && len(t.refusals) < maxFailureCount {
+		t.refusals = append(t.refusals, refusal{path, err})
+		return
+	}
 	if t.OnFailure != nil {
 		t.OnFailure(path, err)
 	}
