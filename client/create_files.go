@@ -128,7 +128,7 @@ func (writer *batchWriter) startCreation(ctx context.Context, file *NewFile, cre
 }
 
 func (writer *batchWriter) startUpload(ctx context.Context, inode volume.InodeID, creation *fileCreation) {
-	creation.upload = writer.inodes.chunks.Upload(ctx, writer.session.Token(), inode, creation.data)
+	creation.upload = writer.inodes.chunks.Upload(ctx, writer.session.Token(), inode, creation.data, chunkclient.UploadOptions{})
 	creation.extent.Chunk = creation.upload.Reference()
 }
 

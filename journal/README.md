@@ -312,6 +312,9 @@ Bugs:
 - [A damaged copy passed for the last copy of a chunk](bug-damaged-last-copy.md)
 - [A drained node hid a full volume](bug-drained-node-counts-as-space.md)
 - [Full nodes in two regions](bug-full-nodes-of-two-regions.md)
+- [Rewrites under a snapshot took the space for repairs](bug-rewrites-use-repair-reserve.md)
+- [A write that waited for space held its file](bug-space-wait-holds-file.md)
+- [A failed copy kept its space](bug-failed-commit-keeps-chunks.md)
 - [A placement group left the node with its last copy](bug-group-leaves-last-copy.md)
 - [Replacing lost nodes filled a neighbour, or never began](bug-lost-node-fills-neighbour.md)
 - [A damaged manifest lost chunks silently](bug-lost-table-in-manifest.md)

@@ -11,7 +11,7 @@
 - **Cost of the attempt.** A rule of cluster version 3. A sync of 12 files of 2 MiB from europe, one at a time, took 7.9 to 8.4 s instead of 5.6 to 6.3 s (three runs each, not alternating, on an
   overloaded machine). The inferred cause is that a file without a parent is in no region's subtree.
 - **On a nearly full volume** a copy that does not fit fails, keeps the old file and leaves no name. A smaller one then failed too, for 50 to 80 s, presumably until the sweep
-  took the uncommitted chunks. Version 2 also refused it at 25 s, and was not watched for longer.
+  took the uncommitted chunks. Version 2 also refused it at 25 s, and was not watched for longer. That is [fixed](bug-failed-commit-keeps-chunks.md).
 
 ## A killed extraction
 

@@ -4,7 +4,7 @@ Trigger: no fault. The volume is full, and a deleted file of 16 MiB is still ope
 east reads the log, and west truncates a second log to which east appends.
 Promises (docs/design/storage.md): on a full volume "reads, renames, truncations and deletions keep working"; (docs/semantics.md, Failures),
 which lists the calls that can wait over 30 s.
-Expected: each call returns within 30 s.
+Expected: each call returns within 30 s, and neither the read nor the truncation waits for its append.
 Control: the open file is not deleted.
 """
 
@@ -13,12 +13,14 @@ import errno
 import os
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
 
 TIMEOUT = 30
+# An append that takes longer has waited for space.
+MIN_SPACE_WAIT = 12
 
 
 def fill_volume(directory: Path, size: int) -> None:
@@ -59,10 +61,14 @@ def check(is_control: bool) -> None:
             time.sleep(2)
             calls["read"] = pool.submit(measure_duration, (cluster.east / "read.log").read_bytes)
             calls["truncate"] = pool.submit(measure_duration, lambda: os.truncate(cluster.west / "truncated.log", 0))
+            wait([calls["read"], calls["truncate"]], 130)
+            is_append_waiting = not all(call.done() for call in calls.values())
             durations = {name: round(call.result(130), 1) for name, call in calls.items()}
         print(durations)
         if slow := {name: duration for name, duration in durations.items() if duration > TIMEOUT}:
             raise PromiseBroken(f"each call to return within {TIMEOUT} s", f"{slow}")
+        if not is_append_waiting and min(durations[f"append to {name}"] for name in names) > MIN_SPACE_WAIT:
+            raise PromiseBroken("the read and the truncation to overtake the appends", f"{durations}")
 
 
 run_script(check)

@@ -4,7 +4,7 @@ Trigger: the stores hold 75% of their capacity, and a snapshot is taken. The fil
 another file is flipped on west's disk. With --wipe, west is down during the truncation and returns with an empty disk instead.
 The control takes no snapshot.
 Promise: a damaged chunk is repaired automatically; a region catches up by itself. Uploads stop at 90% for that purpose.
-Expected: the volume is healthy again within 60 s.
+Expected: the volume is healthy again within 60 s, and has space for a save.
 Actual: each rewrite may fill a store to 95%, like a repair, but frees nothing while the snapshot exists. All three stores stay
 at that limit, so the repair does not fit, and every save fails with ENOSPC although the files have only shrunk.
 """
@@ -58,6 +58,10 @@ def check(is_control: bool) -> None:
         if status.returncode:
             problems = " ".join(status.stdout.partition("Problems:")[2].partition("Warnings:")[0].split())
             raise PromiseBroken(f"a healthy volume within {REPAIR_TIMEOUT} s", problems)
+        try:
+            (cluster.east / "later").write_bytes(content)
+        except OSError as error:
+            raise PromiseBroken("a save, since the files have only shrunk", str(error.strerror)) from error
 
 
 run_script(check)

@@ -56,6 +56,7 @@ type Client struct {
 	readSize, uploadedSize atomic.Uint64
 	// waitingSince is when uploads began to meet chunk.ErrAwaitingCollection, or nil.
 	waitingSince  atomic.Pointer[time.Time]
+	refusalPeriod atomic.Pointer[refusalPeriod]
 	spaceWarnings rate.Sometimes
 	// isNearlyFull is derived from the health view.
 	isNearlyFull atomic.Bool

@@ -17,16 +17,20 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// collectionTimeout is how long uploads wait for the space of deleted files. It
-// exceeds the time that collection waits for a client that was killed.
-const collectionTimeout = time.Minute
-
 // Uploads count as delayed while one is older than delayThreshold, and for delayMemory
 // after such a one. A shard recovers an unconfirmed upload after a second.
 const (
 	delayThreshold = 500 * time.Millisecond
 	delayMemory    = time.Second
 )
+
+// UploadOptions say what an upload does while space is short.
+type UploadOptions struct {
+	// IsDeferrable makes it fail with ErrNoSpace well before the uploads of clients do.
+	IsDeferrable bool
+	// ReturnsForSpace makes it fail with ErrSpaceAwaited instead of waiting. The caller repeats it for at most MaxSpaceWait.
+	ReturnsForSpace bool
+}
 
 // Upload is a chunk on its way to two regions.
 type Upload struct {
@@ -71,7 +75,7 @@ func (upload *Upload) Wait(ctx context.Context) error {
 // Ending ctx abandons the upload. Counters increase in the order of calls.
 //
 // After ErrUnavailable the caller must upload data again. A chunk's ID names its group, and is usable only for chunk.UploadTimeout.
-func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, inode volume.InodeID, data []byte) *Upload {
+func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, inode volume.InodeID, data []byte, options UploadOptions) *Upload {
 	reference := client.makeReference(volume.SessionID(token.GetSession()), client.lastCounter.Add(1), inode, data)
 	upload := &Upload{reference: reference.ToMessage(), done: make(chan struct{})}
 	upload.reference.Ticket = token.GetChunkTicket()
@@ -81,7 +85,7 @@ func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, in
 	isStarted := client.startWorkerLocked(func() {
 		stack.Reserve()
 		defer close(upload.done)
-		upload.err = client.storeOrLeaveGroup(ctx, token, reference, data)
+		upload.err = client.storeOrLeaveGroup(ctx, token, reference, data, options)
 	})
 	if !isStarted {
 		upload.err = errClosed
@@ -102,10 +106,10 @@ func (client *Client) isDelayedLocked(reference chunk.Reference) bool {
 
 // UploadAs stores data under the given ID and returns once it is durable. It requires a node's credentials.
 func (client *Client) UploadAs(
-	ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte,
+	ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte, options UploadOptions,
 ) (*metapb.ChunkReference, error) {
 	reference := client.makeReference(session, counter, inode, data)
-	if err := client.storeOrLeaveGroup(ctx, nil, reference, data); err != nil {
+	if err := client.storeOrLeaveGroup(ctx, nil, reference, data, options); err != nil {
 		return nil, err
 	}
 	return reference.ToMessage(), nil
@@ -121,25 +125,27 @@ func (client *Client) makeReference(session volume.SessionID, counter uint64, in
 }
 
 // storeOrLeaveGroup returns errGroupUnusable if data should be uploaded again, to another group.
-func (client *Client) storeOrLeaveGroup(ctx context.Context, token *metapb.SessionToken, reference chunk.Reference, data []byte) error {
+func (client *Client) storeOrLeaveGroup(ctx context.Context, token *metapb.SessionToken, reference chunk.Reference, data []byte, options UploadOptions) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(quorumCheckInterval, func() { client.watchQuorum(ctx, reference.Group, cancel) }).Stop()
-	err := client.storeChunk(ctx, token, reference, data)
-	if errors.Is(err, ErrNoSpace) && client.waitForOtherGroup(ctx, reference.Group) {
+	err := client.storeChunk(ctx, token, reference, data, options)
+	if errors.Is(err, ErrNoSpace) && !options.IsDeferrable && client.waitForOtherGroup(ctx, reference.Group) {
 		return errGroupUnusable
 	}
 	return err
 }
 
-func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken, reference chunk.Reference, data []byte) error {
+func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken, reference chunk.Reference, data []byte, options UploadOptions) error {
 	if len(data) == 0 || len(data) > volume.MaxChunkSize {
 		return fmt.Errorf("%w: data has %d bytes, expected 1 to %d", ErrInvalid, len(data), volume.MaxChunkSize)
 	}
-	header := &chunkpb.TransferHeader{Reference: reference.ToMessage(), Token: token}
 	start := time.Now()
 	err := client.retry(ctx, chunk.UploadTimeout, func(ctx context.Context) error {
-		return client.filterNoSpace(client.sendToAnyNode(ctx, reference.Group, header, data), start)
+		header := &chunkpb.TransferHeader{
+			Reference: reference.ToMessage(), Token: token, IsDeferrable: options.IsDeferrable, IgnoresOpenFiles: client.hasAwaitedOpenFiles(),
+		}
+		return client.filterNoSpace(client.sendToAnyNode(ctx, reference.Group, header, data), header, start, options)
 	})
 	if err != nil {
 		return fmt.Errorf("upload chunk %v: %w", reference.ID, cmp.Or(context.Cause(ctx), err))
@@ -171,25 +177,4 @@ func (client *Client) sendToAnyNode(ctx context.Context, group chunk.GroupID, he
 		failures = append(failures, err)
 	}
 	return errors.Join(failures...)
-}
-
-// filterNoSpace makes chunk.ErrAwaitingCollection retryable, which slows a
-// writer to the pace of collection. An unlinked file that stays open is awaited
-// only once: after collectionTimeout with no other result, uploads fail at once.
-func (client *Client) filterNoSpace(err error, start time.Time) error {
-	if err == nil || errors.Is(err, ErrNoSpace) && !errors.Is(err, chunk.ErrAwaitingCollection) {
-		client.waitingSince.Store(nil)
-	}
-	if !errors.Is(err, chunk.ErrAwaitingCollection) {
-		return err
-	}
-	client.metrics.spaceWaits.Inc()
-	if client.waitingSince.CompareAndSwap(nil, new(time.Now())) {
-		client.spaceWarnings.Do(func() { client.config.Logger.Warn("uploads are waiting for space", "error", err) })
-	}
-	waitingSince := client.waitingSince.Load()
-	if waitingSince != nil && time.Since(*waitingSince) >= collectionTimeout || time.Since(start) >= 2*collectionTimeout {
-		return err
-	}
-	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 }

@@ -46,7 +46,10 @@ func (server *changeServer) serveChanges(request *chunkpb.ChangesRequest) (*chun
 		return reply, nil
 	}
 	// Peers learn what their uploads may wait for. The scan of the shards is avoided while nothing can be waiting.
-	reply.HasPendingGarbage = server.reporter.isAnyNodeShort() && server.garbage.hasLocalGarbage(pullInterval)
+	if server.reporter.isAnyNodeShort() {
+		found := server.garbage.findLocalGarbage(pullInterval)
+		reply.HasPendingGarbage, reply.IsGarbageOpen = found != GarbageNone, found == GarbageOpen
+	}
 	head, err := server.syncRequestedChanges(request)
 	limit := max(pageChangeCount/max(len(request.Groups), 1), minGroupChangeCount)
 	for index := 0; index < len(request.Groups) && err == nil; index++ {

@@ -65,7 +65,7 @@ type testNode struct {
 	wrapFS      func(vfs.FS) vfs.FS
 	clusterMap  *clustermap.Holder
 	host        *memnet.Host
-	hasGarbage  atomic.Bool
+	garbage     atomic.Uint32
 	diskVerdict atomic.Uint32 // A DiskVerdict.
 	stop        func()        // nil while the node is stopped.
 	// authorizationDelay stands for the wait of a starting node for the control log.
@@ -137,9 +137,9 @@ func (node *testNode) start() {
 		MayRead: func(pki.Identity) bool { return true },
 		Node:    node.member.ID, Region: region, FS: disk, Directory: "/chunks", Capacity: cluster.capacity, RepairRate: 8 << 20,
 		ClusterMap: node.clusterMap, Pool: pool, Links: mesh, Logger: logger, Registerer: registry,
-		HasPendingGarbage: func(int64) bool { return node.hasGarbage.Load() },
-		GetDiskVerdict:    func() DiskVerdict { return DiskVerdict(node.diskVerdict.Load()) },
-		IsTrusted:         func(id volume.NodeID) bool { return uint32(id) != cluster.untrustedNode.Load() },
+		FindGarbage:    func(int64) Garbage { return Garbage(node.garbage.Load()) },
+		GetDiskVerdict: func() DiskVerdict { return DiskVerdict(node.diskVerdict.Load()) },
+		IsTrusted:      func(id volume.NodeID) bool { return uint32(id) != cluster.untrustedNode.Load() },
 		ConfirmGarbage: func(_ context.Context, _ volume.ShardID, references []*metapb.ChunkReference) (isGarbage []bool, _ error) {
 			for range references {
 				isGarbage = append(isGarbage, !cluster.isAllReferenced.Load())
@@ -293,7 +293,7 @@ func getContent(reference *metapb.ChunkReference) []byte {
 }
 
 func (client *testClient) startUpload(seed uint64, size int) *chunkclient.Upload {
-	return client.Upload(client.t.Context(), client.token, volume.InodeID(seed), chunktest.GenerateData(seed, size))
+	return client.Upload(client.t.Context(), client.token, volume.InodeID(seed), chunktest.GenerateData(seed, size), chunkclient.UploadOptions{})
 }
 
 // uploadChunks uploads count chunks concurrently and waits for them.

@@ -115,7 +115,7 @@ func (peers *peerTable) adoptEpoch(peer *peer, epoch uint64) {
 }
 
 func (peers *peerTable) replaceLink(peer *peer) {
-	peers.garbage.recordGarbage() // Either side may have missed deletions.
+	peers.garbage.recordGarbage(GarbagePending) // Either side may have missed deletions.
 	peer.cancelLink()
 	peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
 	peer.puts = chunklink.New(peer.linkCtx, chunklink.Config{

@@ -78,8 +78,10 @@ func (follower *changeFollower) sendExchange(peer *peer, exchange *exchange) err
 	}
 	follower.view.mu.Lock()
 	defer follower.view.mu.Unlock()
-	if exchange.reply.GetHasPendingGarbage() {
-		follower.garbage.recordGarbage()
+	if exchange.reply.GetIsGarbageOpen() {
+		follower.garbage.recordGarbage(GarbageOpen)
+	} else if exchange.reply.GetHasPendingGarbage() {
+		follower.garbage.recordGarbage(GarbagePending)
 	}
 	if err == nil {
 		peer.report, peer.failingSince = exchange.reply.Report, time.Time{}

@@ -55,9 +55,9 @@ type Config struct {
 	MayRead func(pki.Identity) bool
 	// HasTicket reports whether the tenant that calls with ctx may read a chunk. If it is nil, no tenant may.
 	HasTicket func(ctx context.Context, reference *metapb.ChunkReference) bool
-	// HasPendingGarbage reports whether the shards on this node have deleted at least minSize
+	// FindGarbage reports whether the shards on this node have deleted at least minSize
 	// bytes that they have yet to pass to DeleteChunks. It is called only while serving requests.
-	HasPendingGarbage func(minSize int64) bool
+	FindGarbage func(minSize int64) Garbage
 	// ConfirmGarbage decides chunks that another store has deleted. Its verdicts reflect the shard's current state.
 	ConfirmGarbage SweepFunc
 	// IsTrusted reports whether a node is known to share this node's history.
@@ -195,7 +195,14 @@ func useReplica[Result any](server *Server, use func(*replica) (Result, error)) 
 func (server *Server) UploadChunk(
 	ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte,
 ) (*metapb.ChunkReference, error) {
-	return server.client.UploadAs(ctx, session, counter, inode, data)
+	return server.client.UploadAs(ctx, session, counter, inode, data, chunkclient.UploadOptions{})
+}
+
+// UploadDeferrableChunk is UploadChunk with chunkclient.UploadOptions.IsDeferrable.
+func (server *Server) UploadDeferrableChunk(
+	ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte,
+) (*metapb.ChunkReference, error) {
+	return server.client.UploadAs(ctx, session, counter, inode, data, chunkclient.UploadOptions{IsDeferrable: true})
 }
 
 // ReadChunk returns length verified bytes of a chunk, starting at offset.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunklink"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -41,12 +42,12 @@ func (transfers *transferHandler) checkStartup(group chunk.GroupID) error {
 
 // waitForPeers slows medium and bulk uploads to the pace of the third copy. Otherwise an overload
 // would leave it to repair, whose backlog would grow without bound. A small upload never waits.
-func (transfers *transferHandler) waitForPeers(ctx context.Context, reference chunk.Reference) error {
+func (transfers *transferHandler) waitForPeers(ctx context.Context, reference chunk.Reference, header *chunkpb.TransferHeader) error {
 	class := chunk.GetSizeClass(reference.Size)
 	if class == chunk.Small {
 		return nil
 	}
-	plan, err := transfers.listTargets(reference)
+	plan, err := transfers.listTargets(reference, header)
 	isBehind := func(target copyTarget) bool {
 		return target.link != nil && !target.isDiskHung &&
 			target.link.GetBacklogSize(class) >= budgetSizes[class] && target.link.GetDelay(class) < maxPacingDelay
@@ -75,8 +76,8 @@ type copyPlan struct {
 // planCopies returns the nodes of the group that are reachable. It leaves out one that has fallen behind,
 // be it this node's own disk; repair then brings it the chunk. It fails if the upload
 // cannot succeed, or cannot get three copies for lack of space.
-func (transfers *transferHandler) planCopies(reference chunk.Reference) (copyPlan, error) {
-	plan, err := transfers.listTargets(reference)
+func (transfers *transferHandler) planCopies(reference chunk.Reference, header *chunkpb.TransferHeader) (copyPlan, error) {
+	plan, err := transfers.listTargets(reference, header)
 	if err != nil {
 		return copyPlan{}, err
 	}
@@ -104,7 +105,7 @@ func (transfers *transferHandler) planCopies(reference chunk.Reference) (copyPla
 		chunk.ErrUnavailable, transfers.config.Node, acknowledgementCount, reference.Group)
 }
 
-func (transfers *transferHandler) listTargets(reference chunk.Reference) (copyPlan, error) {
+func (transfers *transferHandler) listTargets(reference chunk.Reference, header *chunkpb.TransferHeader) (copyPlan, error) {
 	transfers.view.mu.Lock()
 	defer transfers.view.mu.Unlock()
 	group, err := transfers.view.groups.getGroup(reference.Group)
@@ -120,19 +121,21 @@ func (transfers *transferHandler) listTargets(reference chunk.Reference) (copyPl
 	}
 	plan := copyPlan{placementVersion: group.placement.Version(), targets: make([]copyTarget, 0, volume.RegionCount)}
 	for _, node := range group.placement.Nodes {
-		var freeBytes uint64
+		var freeBytes, capacity uint64
 		target := copyTarget{node: node, linkCtx: transfers.ctx}
 		switch peer := transfers.view.peers.byID[node]; {
 		case node == self:
-			target.isDiskHung, freeBytes = transfers.isHung(anyAccess), uint64(transfers.store.GetUsage().FreeBytes)
+			usage := transfers.store.GetUsage()
+			target.isDiskHung, freeBytes, capacity = transfers.isHung(anyAccess), uint64(usage.FreeBytes), uint64(usage.LiveBytes+usage.FreeBytes)
 		case peer == nil || !peer.isDirect():
 			continue
 		default:
 			target.link, target.linkCtx, target.isDiskHung, freeBytes = peer.puts, peer.linkCtx, peer.report.GetIsDiskHung(), peer.getFreeBytes()
+			capacity = peer.report.GetCapacity()
 		}
 		plan.targets = append(plan.targets, target)
-		// A rewrite may use the reserve for repair, and a hung store can free nothing.
-		if freeBytes < uint64(reference.Size) && !reference.Session.IsRewrite() && !target.isDiskHung {
+		// A hung store can free nothing.
+		if freeBytes < getRequiredFreeBytes(reference, header, capacity) && !target.isDiskHung {
 			return copyPlan{}, fmt.Errorf("%w: node %d has %d bytes free, and %v has %d", chunk.ErrNoSpace, node, freeBytes, reference.ID, reference.Size)
 		}
 	}

@@ -42,7 +42,7 @@ func (transfers *transferHandler) serveStream(
 	handler.GetHealthDigest = transfers.reporter.healthDigest.Load
 	handler.Handle = func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) {
 		if err := start(ctx, incoming, data); err != nil {
-			incoming.Answer(transfers.qualifyNoSpace(err))
+			incoming.Answer(transfers.qualifyNoSpace(err, incoming.Header))
 		}
 	}
 	return chunklink.Serve(ctx, stream, &transfers.users, handler)

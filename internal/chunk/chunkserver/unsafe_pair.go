@@ -34,14 +34,14 @@ func (server *Server) isUnsafePair(nodes []volume.NodeID) bool {
 
 // qualifyNoSpace also makes a writer wait while an unsafe pair has space. When the safe groups have just
 // become full, its view still shows that pair as unready, and it would conclude that the volume is full.
-func (transfers *transferHandler) qualifyNoSpace(err error) error {
-	if !errors.Is(err, chunk.ErrNoSpace) {
+func (transfers *transferHandler) qualifyNoSpace(err error, header *chunkpb.TransferHeader) error {
+	if !errors.Is(err, chunk.ErrNoSpace) || header.GetIsDeferrable() {
 		return err
 	}
 	if transfers.reporter.hasUnsafePairWithSpace() {
 		return fmt.Errorf("%w, or another group has accepted the data: %w", chunk.ErrAwaitingCollection, err)
 	}
-	return transfers.garbage.qualifyNoSpace(err)
+	return transfers.garbage.qualifyNoSpace(err, header)
 }
 
 func (reporter *reporter) hasUnsafePairWithSpace() bool {

@@ -45,19 +45,19 @@ func admitChunk(ctx context.Context, budget byteBudget, incoming *chunklink.Inco
 }
 
 // storeUpload returns an error, or later calls done, with nil if this node acknowledges the chunk.
-func (transfers *transferHandler) storeUpload(record *chunkstore.Record, placementVersion uint64, done func(error)) error {
+func (transfers *transferHandler) storeUpload(record *chunkstore.Record, header *chunkpb.TransferHeader, done func(error)) error {
 	reference, start := record.Reference(), time.Now()
 	endArrival, _ := transfers.inFlight.begin(reference.ID)
 	purpose := chunkstore.PurposeUpload
-	if reference.Session.IsRewrite() {
-		purpose = chunkstore.PurposeRepair // A volume that dead bytes have filled can free them only by writing.
+	if mayUseReserve(reference, header) {
+		purpose = chunkstore.PurposeRepair
 	}
 	err := transfers.store.StartPut(record, purpose, func(err error) {
 		endArrival()
 		if err == nil {
 			transfers.metrics.writeSeconds.Observe(time.Since(start).Seconds())
 			transfers.metrics.writtenBytes.Add(float64(reference.Size))
-			err = transfers.checkAcknowledgement(reference.ID, placementVersion)
+			err = transfers.checkAcknowledgement(reference.ID, header.PlacementVersion)
 		}
 		done(err)
 	})
@@ -78,7 +78,7 @@ func (transfers *transferHandler) startPut(ctx context.Context, incoming *chunkl
 		return err
 	}
 	defer record.Free()
-	err = transfers.storeUpload(record, placementVersion, func(err error) {
+	err = transfers.storeUpload(record, incoming.Header, func(err error) {
 		transfers.putBudget.release(reference.Size)
 		incoming.Answer(err)
 	})
@@ -125,7 +125,7 @@ func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.I
 	if err := uploader.authorize(ctx, incoming.Header.Token, reference.ID); err != nil {
 		return err
 	}
-	if err := transfers.waitForPeers(ctx, reference); err != nil {
+	if err := transfers.waitForPeers(ctx, reference, incoming.Header); err != nil {
 		return err
 	}
 	record, err := admitChunk(ctx, transfers.uploadBudget, incoming, data)
@@ -133,18 +133,18 @@ func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.I
 		return err
 	}
 	defer record.Free()
-	plan, err := transfers.planCopies(reference)
+	plan, err := transfers.planCopies(reference, incoming.Header)
 	if err != nil {
 		transfers.uploadBudget.release(reference.Size)
 		return err
 	}
 	quorum := &quorum{transfers: transfers, incoming: incoming, pendingTargets: slices.Clone(plan.targets)}
-	header := &chunkpb.TransferHeader{Reference: incoming.Header.Reference, PlacementVersion: plan.placementVersion}
+	header := &chunkpb.TransferHeader{Reference: incoming.Header.Reference, PlacementVersion: plan.placementVersion, IsDeferrable: incoming.Header.IsDeferrable}
 	for _, target := range plan.targets {
 		done := func(err error) { quorum.recordResult(target, err) }
 		if target.link != nil {
 			target.link.Send(&chunklink.Request{Header: header, Data: record.ShareData(), Done: done})
-		} else if err := transfers.storeUpload(record, plan.placementVersion, done); err != nil {
+		} else if err := transfers.storeUpload(record, header, done); err != nil {
 			done(err)
 		}
 	}
@@ -196,7 +196,7 @@ func (quorum *quorum) recordEvent(update func()) {
 	quorum.mu.Unlock()
 	if isDecided {
 		quorum.transfers.uploadBudget.release(quorum.incoming.Reference.Size)
-		quorum.incoming.Answer(quorum.transfers.qualifyNoSpace(outcome))
+		quorum.incoming.Answer(quorum.transfers.qualifyNoSpace(outcome, quorum.incoming.Header))
 	}
 }
 

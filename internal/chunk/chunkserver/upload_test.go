@@ -281,17 +281,27 @@ func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
 		require.Less(t, capacity.TotalBytes, uint64(chunkstore.MinCapacity))
 
 		// Garbage that is never collected delays only the first upload.
-		cluster.nodes[west].hasGarbage.Store(true)
+		cluster.nodes[west].garbage.Store(uint32(GarbagePending))
 		time.Sleep(garbageMemory)
 		for _, expectedMinutes := range []int{1, 0} {
 			require.Equal(t, expectedMinutes, countRoundTrips(time.Minute, func() { err = client.startUpload(1, 4<<20).Wait(t.Context()) }))
 			require.ErrorIs(t, err, chunk.ErrNoSpace)
 		}
 
+		// Deleted files that stay open delay only the first upload too, and for less time.
+		cluster.nodes[west].garbage.Store(uint32(GarbageOpen))
+		time.Sleep(2 * garbageMemory)
+		client = cluster.newClient(east)
+		for _, expectedCount := range []int{1, 0} {
+			require.Equal(t, expectedCount, countRoundTrips(15*time.Second, func() { err = client.startUpload(1, 4<<20).Wait(t.Context()) }))
+			require.ErrorIs(t, err, chunk.ErrNoSpace)
+		}
+
+		cluster.nodes[west].garbage.Store(uint32(GarbagePending))
 		upload := cluster.newClient(east).startUpload(1, volume.MaxChunkSize)
 		time.Sleep(10 * time.Second)
 		require.NoError(t, cluster.nodes[west].DeleteChunks(t.Context(), references))
-		cluster.nodes[west].hasGarbage.Store(false)
+		cluster.nodes[west].garbage.Store(uint32(GarbageNone))
 		require.NoError(t, upload.Wait(t.Context()))
 	})
 }

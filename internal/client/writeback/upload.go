@@ -23,7 +23,7 @@ type upload struct {
 // startUploadLocked stores pack as a new chunk of owner.
 func (file *File) startUploadLocked(owner *commit, pack *writebuffer.Pack) {
 	ctx, cancel := context.WithCancel(owner.session.Context())
-	transfer := file.table.config.Chunks.Upload(ctx, owner.session.Token(), file.id, pack.Data)
+	transfer := file.table.config.Chunks.Upload(ctx, owner.session.Token(), file.id, pack.Data, chunkclient.UploadOptions{ReturnsForSpace: owner.returnsForSpace})
 	pack.Chunk = transfer.Reference()
 	started := &upload{Upload: commitqueue.Upload{Size: len(pack.Data), IsDelayed: transfer.IsDelayed()}, pack: pack, cancel: cancel}
 	owner.uploads, owner.packs = append(owner.uploads, started), append(owner.packs, pack)
@@ -58,6 +58,9 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 	}
 	owner.uploads = slices.Delete(owner.uploads, index, index+1)
 	file.trace.RecordUploadEnd()
+	if isNoSpace(err) {
+		owner.refusedPackCount++
+	}
 	switch {
 	case err == nil:
 		file.handleStoredLocked(owner, ended.pack)

@@ -14,7 +14,6 @@ import (
 	"github.com/kivane/kivo/internal/node/control"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
-	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/shard/maintenance"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -25,30 +24,31 @@ type chunksArea struct {
 	chunks *chunkserver.Server
 	// hadChunkStore is false if this run has created the store.
 	hadChunkStore bool
+	openOrphans   maintenance.OpenOrphans
 }
 
 func (node *Node) startChunks() (err error) {
 	node.hadChunkStore = chunkstore.Exists(node.FS, node.DataPath(chunkDirectoryName))
 	node.chunks, err = chunkserver.Open(chunkserver.Config{
-		Node:              node.ID,
-		Region:            node.Region,
-		FS:                node.getUnreservedFS(),
-		Directory:         node.DataPath(chunkDirectoryName),
-		Capacity:          int64(node.Config.Capacity),
-		RepairRate:        int(node.Config.RepairRate),
-		ClusterMap:        node.ClusterMap,
-		Pool:              node.Pool,
-		Links:             node.Mesh,
-		NeedsWarmup:       node.Endpoint.NeedsWarmup,
-		Authorize:         node.authorizeUpload,
-		MayRead:           node.control.GetGuard().MayRead,
-		HasTicket:         node.mayReadChunk,
-		HasPendingGarbage: node.hasPendingGarbage,
-		ConfirmGarbage:    node.confirmGarbage,
-		GetDiskVerdict:    node.getDiskVerdict,
-		IsTrusted:         node.isTrusted,
-		Logger:            node.Logger,
-		Registerer:        node.Metrics,
+		Node:           node.ID,
+		Region:         node.Region,
+		FS:             node.getUnreservedFS(),
+		Directory:      node.DataPath(chunkDirectoryName),
+		Capacity:       int64(node.Config.Capacity),
+		RepairRate:     int(node.Config.RepairRate),
+		ClusterMap:     node.ClusterMap,
+		Pool:           node.Pool,
+		Links:          node.Mesh,
+		NeedsWarmup:    node.Endpoint.NeedsWarmup,
+		Authorize:      node.authorizeUpload,
+		MayRead:        node.control.GetGuard().MayRead,
+		HasTicket:      node.mayReadChunk,
+		FindGarbage:    node.findGarbage,
+		ConfirmGarbage: node.confirmGarbage,
+		GetDiskVerdict: node.getDiskVerdict,
+		IsTrusted:      node.isTrusted,
+		Logger:         node.Logger,
+		Registerer:     node.Metrics,
 	})
 	if err != nil {
 		return err
@@ -83,18 +83,24 @@ func (node *Node) authorizeUpload(ctx context.Context, token *metapb.SessionToke
 	return err
 }
 
-// hasPendingGarbage reports whether the local shards are about to free at least minSize bytes of chunks.
-func (node *Node) hasPendingGarbage(minSize int64) bool {
-	size := uint64(0)
-	return slices.ContainsFunc(node.shards.GetReplicas(), func(replica *driver.Driver) bool {
+// findGarbage reports whether the local shards are about to free at least minSize bytes of chunks.
+func (node *Node) findGarbage(minSize int64) chunkserver.Garbage {
+	var closedSize, openSize uint64
+	for _, replica := range node.shards.GetReplicas() {
 		snapshot, err := replica.NewSnapshot()
 		if err != nil {
-			return false
+			continue
 		}
-		defer snapshot.Close()
-		size += maintenance.EstimateGarbageSize(snapshot)
-		return size >= uint64(minSize)
-	})
+		estimate := maintenance.EstimateGarbageSize(snapshot, node.openOrphans.IsOpen)
+		snapshot.Close()
+		if closedSize, openSize = closedSize+estimate.ClosedSize, openSize+estimate.OpenSize; closedSize >= uint64(minSize) {
+			return chunkserver.GarbagePending
+		}
+	}
+	if closedSize+openSize >= uint64(minSize) {
+		return chunkserver.GarbageOpen
+	}
+	return chunkserver.GarbageNone
 }
 
 func (node *Node) getChunkSection(ctx context.Context) *statuspb.Section {

@@ -37,6 +37,10 @@ func (node *Node) startMaintenance() error {
 	node.chunks.StartSweep(node.sweepChunks)
 	node.startAudit(shards)
 	node.Go(func(ctx context.Context) error {
+		node.openOrphans.Run(ctx, node.control.CollectOpenInodes)
+		return nil
+	})
+	node.Go(func(ctx context.Context) error {
 		maintenance.Run(ctx, maintenance.Config{
 			ShardCount: node.Config.Cluster.ShardCount, Shards: shards, Chunks: node.chunks, Logger: node.Logger, Registerer: node.Metrics,
 			IsShardFull: node.isShardFull,

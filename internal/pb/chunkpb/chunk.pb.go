@@ -78,10 +78,14 @@ type TransferHeader struct {
 	// Unless 0, the header represents this many bytes of padding, which the node answers and ignores.
 	PaddingSize uint32 `protobuf:"varint,4,opt,name=padding_size,json=paddingSize,proto3" json:"padding_size,omitempty"`
 	// For Read: the range.
-	Offset        uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Offset uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint32 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
+	// For Upload and Put: the chunk is a rewrite that frees nothing at once, so it may use no reserve.
+	IsDeferrable bool `protobuf:"varint,7,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	// For Upload: the client has waited long enough for deleted files to be closed. Those that are open count as no pending garbage.
+	IgnoresOpenFiles bool `protobuf:"varint,8,opt,name=ignores_open_files,json=ignoresOpenFiles,proto3" json:"ignores_open_files,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TransferHeader) Reset() {
@@ -154,6 +158,20 @@ func (x *TransferHeader) GetLength() uint32 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *TransferHeader) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
+}
+
+func (x *TransferHeader) GetIgnoresOpenFiles() bool {
+	if x != nil {
+		return x.IgnoresOpenFiles
+	}
+	return false
 }
 
 type TransferResults struct {
@@ -1139,8 +1157,10 @@ type ChangesReply struct {
 	Report   *NodeReport     `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	// A shard on the node has deleted data that the chunk stores still hold.
 	HasPendingGarbage bool `protobuf:"varint,4,opt,name=has_pending_garbage,json=hasPendingGarbage,proto3" json:"has_pending_garbage,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// has_pending_garbage is set only on account of deleted files that are open.
+	IsGarbageOpen bool `protobuf:"varint,5,opt,name=is_garbage_open,json=isGarbageOpen,proto3" json:"is_garbage_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangesReply) Reset() {
@@ -1197,6 +1217,13 @@ func (x *ChangesReply) GetReport() *NodeReport {
 func (x *ChangesReply) GetHasPendingGarbage() bool {
 	if x != nil {
 		return x.HasPendingGarbage
+	}
+	return false
+}
+
+func (x *ChangesReply) GetIsGarbageOpen() bool {
+	if x != nil {
+		return x.IsGarbageOpen
 	}
 	return false
 }
@@ -1426,14 +1453,16 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x1finternal/pb/chunkpb/chunk.proto\x12\n" +
 	"kivo.chunk\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\"E\n" +
 	"\rTransferBatch\x124\n" +
-	"\aheaders\x18\x01 \x03(\v2\x1a.kivo.chunk.TransferHeaderR\aheaders\"\xf8\x01\n" +
+	"\aheaders\x18\x01 \x03(\v2\x1a.kivo.chunk.TransferHeaderR\aheaders\"\xcb\x02\n" +
 	"\x0eTransferHeader\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12-\n" +
 	"\x05token\x18\x02 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12+\n" +
 	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\x12!\n" +
 	"\fpadding_size\x18\x04 \x01(\rR\vpaddingSize\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x06 \x01(\rR\x06length\"l\n" +
+	"\x06length\x18\x06 \x01(\rR\x06length\x12#\n" +
+	"\ris_deferrable\x18\a \x01(\bR\fisDeferrable\x12,\n" +
+	"\x12ignores_open_files\x18\b \x01(\bR\x10ignoresOpenFiles\"l\n" +
 	"\x0fTransferResults\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.kivo.chunk.TransferResultR\aresults\x12#\n" +
 	"\rhealth_digest\x18\x02 \x01(\x06R\fhealthDigest\"\xb0\x01\n" +
@@ -1503,12 +1532,13 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vGroupCursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12*\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\"\xd1\x01\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\"\xf9\x01\n" +
 	"\fChangesReply\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.kivo.chunk.GroupChangesR\x06groups\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kivo.chunk.RefusalR\brefusals\x12.\n" +
 	"\x06report\x18\x03 \x01(\v2\x16.kivo.chunk.NodeReportR\x06report\x12.\n" +
-	"\x13has_pending_garbage\x18\x04 \x01(\bR\x11hasPendingGarbage\"S\n" +
+	"\x13has_pending_garbage\x18\x04 \x01(\bR\x11hasPendingGarbage\x12&\n" +
+	"\x0fis_garbage_open\x18\x05 \x01(\bR\risGarbageOpen\"S\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +

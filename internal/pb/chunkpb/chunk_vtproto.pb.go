@@ -55,6 +55,8 @@ func (m *TransferHeader) CloneVT() *TransferHeader {
 	r.PaddingSize = m.PaddingSize
 	r.Offset = m.Offset
 	r.Length = m.Length
+	r.IsDeferrable = m.IsDeferrable
+	r.IgnoresOpenFiles = m.IgnoresOpenFiles
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -427,6 +429,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 	r := new(ChangesReply)
 	r.Report = m.Report.CloneVT()
 	r.HasPendingGarbage = m.HasPendingGarbage
+	r.IsGarbageOpen = m.IsGarbageOpen
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupChanges, len(rhs))
 		for k, v := range rhs {
@@ -593,6 +596,26 @@ func (m *TransferHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoresOpenFiles {
+		i--
+		if m.IgnoresOpenFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.IsDeferrable {
+		i--
+		if m.IsDeferrable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Length != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Length))
@@ -1566,6 +1589,16 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsGarbageOpen {
+		i--
+		if m.IsGarbageOpen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HasPendingGarbage {
 		i--
 		if m.HasPendingGarbage {
@@ -1865,6 +1898,12 @@ func (m *TransferHeader) SizeVT() (n int) {
 	}
 	if m.Length != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Length))
+	}
+	if m.IsDeferrable {
+		n += 2
+	}
+	if m.IgnoresOpenFiles {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2218,6 +2257,9 @@ func (m *ChangesReply) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasPendingGarbage {
+		n += 2
+	}
+	if m.IsGarbageOpen {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2577,6 +2619,46 @@ func (m *TransferHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresOpenFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresOpenFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4883,6 +4965,26 @@ func (m *ChangesReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasPendingGarbage = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGarbageOpen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGarbageOpen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1140,9 +1140,12 @@ type Write struct {
 	// From version 5 it always fails with EIDRM if the shard lacks the inode.
 	LostCreate *Create `protobuf:"bytes,16,opt,name=lost_create,json=lostCreate,proto3" json:"lost_create,omitempty"`
 	// The file keeps its charged size, as a SizeReservation. Ignored before cluster version 5.
-	ReservesSize  bool `protobuf:"varint,50,opt,name=reserves_size,json=reservesSize,proto3" json:"reserves_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReservesSize bool `protobuf:"varint,50,opt,name=reserves_size,json=reservesSize,proto3" json:"reserves_size,omitempty"`
+	// If it has any, the Write does nothing but make those garbage that are the session's and were never referenced.
+	// The inode need not exist. Needs cluster version 5.
+	AbandonedChunks []*ChunkReference `protobuf:"bytes,51,rep,name=abandoned_chunks,json=abandonedChunks,proto3" json:"abandoned_chunks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -1271,6 +1274,13 @@ func (x *Write) GetReservesSize() bool {
 		return x.ReservesSize
 	}
 	return false
+}
+
+func (x *Write) GetAbandonedChunks() []*ChunkReference {
+	if x != nil {
+		return x.AbandonedChunks
+	}
+	return nil
 }
 
 // WriterUpdate changes an entry of InodeRecord.writers. Its parts apply in field order.
@@ -4862,7 +4872,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04kind\"%\n" +
 	"\tKeepAlive\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\t\n" +
-	"\aNoSpace\"\xad\x05\n" +
+	"\aNoSpace\"\xf3\x05\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -4883,7 +4893,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fence\x122\n" +
 	"\vlost_create\x18\x10 \x01(\v2\x11.kivo.meta.CreateR\n" +
 	"lostCreate\x12#\n" +
-	"\rreserves_size\x182 \x01(\bR\freservesSizeB\x10\n" +
+	"\rreserves_size\x182 \x01(\bR\freservesSize\x12D\n" +
+	"\x10abandoned_chunks\x183 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x0fabandonedChunksB\x10\n" +
 	"\x0e_truncate_size\"\xac\x03\n" +
 	"\fWriterUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
@@ -5320,83 +5331,84 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	14, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
 	56, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
 	17, // 21: kivo.meta.Write.lost_create:type_name -> kivo.meta.Create
-	18, // 22: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
-	5,  // 23: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	5,  // 24: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	5,  // 25: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	20, // 26: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
-	9,  // 27: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	18, // 28: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	26, // 29: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	27, // 30: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	4,  // 31: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	28, // 32: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	18, // 33: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	25, // 34: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
-	24, // 35: kivo.meta.Transaction.group_inheritance:type_name -> kivo.meta.GroupInheritance
-	26, // 36: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	10, // 37: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	23, // 38: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
-	8,  // 39: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	31, // 40: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	4,  // 41: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	32, // 42: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	57, // 43: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
-	35, // 44: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	4,  // 45: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	9,  // 46: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	7,  // 47: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 48: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	26, // 49: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	6,  // 50: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	38, // 51: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	26, // 52: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	29, // 53: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	40, // 54: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	37, // 55: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	6,  // 56: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	41, // 57: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	42, // 58: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	43, // 59: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	37, // 60: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	6,  // 61: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 62: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	7,  // 63: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	37, // 64: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	37, // 65: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 66: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	4,  // 67: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	38, // 68: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	47, // 69: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	58, // 70: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	58, // 71: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	58, // 72: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	15, // 73: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	58, // 74: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
-	46, // 75: kivo.meta.InodeRecord.reservations:type_name -> kivo.meta.SizeReservation
-	5,  // 76: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	38, // 77: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	49, // 78: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	38, // 79: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	15, // 80: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	7,  // 81: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 82: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	23, // 83: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	5,  // 84: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	51, // 85: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	51, // 86: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
-	53, // 87: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
-	3,  // 88: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
-	26, // 89: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
-	55, // 90: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	26, // 91: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	34, // 92: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	33, // 93: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	93, // [93:94] is the sub-list for method output_type
-	92, // [92:93] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	6,  // 22: kivo.meta.Write.abandoned_chunks:type_name -> kivo.meta.ChunkReference
+	18, // 23: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
+	5,  // 24: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	5,  // 25: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	5,  // 26: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	20, // 27: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
+	9,  // 28: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	18, // 29: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	26, // 30: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	27, // 31: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	4,  // 32: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	28, // 33: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	18, // 34: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	25, // 35: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	24, // 36: kivo.meta.Transaction.group_inheritance:type_name -> kivo.meta.GroupInheritance
+	26, // 37: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	10, // 38: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	23, // 39: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	8,  // 40: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	31, // 41: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	4,  // 42: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	32, // 43: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	57, // 44: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
+	35, // 45: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	4,  // 46: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	9,  // 47: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	7,  // 48: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 49: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	26, // 50: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	6,  // 51: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	38, // 52: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	26, // 53: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	29, // 54: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	40, // 55: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	37, // 56: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	6,  // 57: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	41, // 58: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	42, // 59: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	43, // 60: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	37, // 61: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	6,  // 62: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 63: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	7,  // 64: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	37, // 65: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	37, // 66: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 67: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	4,  // 68: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	38, // 69: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	47, // 70: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	58, // 71: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	58, // 72: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	58, // 73: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	15, // 74: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
+	58, // 75: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
+	46, // 76: kivo.meta.InodeRecord.reservations:type_name -> kivo.meta.SizeReservation
+	5,  // 77: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	38, // 78: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	49, // 79: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	38, // 80: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	15, // 81: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	7,  // 82: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 83: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	23, // 84: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	5,  // 85: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	51, // 86: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	51, // 87: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	53, // 88: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	3,  // 89: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
+	26, // 90: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	55, // 91: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	26, // 92: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	34, // 93: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	33, // 94: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	94, // [94:95] is the sub-list for method output_type
+	93, // [93:94] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }

@@ -357,6 +357,13 @@ func (m *Write) CloneVT() *Write {
 		}
 		r.UnconfirmedChunks = tmpContainer
 	}
+	if rhs := m.AbandonedChunks; rhs != nil {
+		tmpContainer := make([]*ChunkReference, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AbandonedChunks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2350,6 +2357,20 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AbandonedChunks) > 0 {
+		for iNdEx := len(m.AbandonedChunks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AbandonedChunks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if m.ReservesSize {
 		i--
@@ -6228,6 +6249,12 @@ func (m *Write) SizeVT() (n int) {
 	if m.ReservesSize {
 		n += 3
 	}
+	if len(m.AbandonedChunks) > 0 {
+		for _, e := range m.AbandonedChunks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9772,6 +9799,40 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ReservesSize = bool(v != 0)
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedChunks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonedChunks = append(m.AbandonedChunks, &ChunkReference{})
+			if err := m.AbandonedChunks[len(m.AbandonedChunks)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

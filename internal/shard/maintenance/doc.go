@@ -45,5 +45,6 @@
 //
 // Rewrites and merges change no attribute, and keep the kernel's page cache. They recall read leases on the file, because its extents
 // change. A rewrite runs concurrently with writes and unconfirmed uploads, and moves only the bytes that are still current. It may use
-// the stores' reserve for repair, so it works on a full volume. kivo_maintenance_rewritten_bytes_total counts the copied bytes.
+// the stores' reserve for repair, so it works on a full volume, unless a snapshot retains what it replaces: it then waits while space is short.
+// kivo_maintenance_rewritten_bytes_total counts the copied bytes.
 package maintenance

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,8 @@ const (
 	rewriteTaskName = "rewrite_chunks"
 	// rewriteAge lets a burst of writes end, and temporary data die, before any of it is copied.
 	rewriteAge = 5 * time.Second
+	// deferralDuration is the time for which a node starts no deferrable rewrite after one has found space short.
+	deferralDuration = 10 * time.Second
 	// maxRewriteSize exceeds the live bytes of any sparse chunk.
 	maxRewriteSize = volume.MaxChunkSize / 2
 
@@ -44,13 +47,21 @@ const (
 type rewriteLimits struct {
 	bytes, rows     *rate.Limiter
 	rewrites, scans *semaphore.Weighted
+	// deferralTime is when a deferrable rewrite last found space short, or nil.
+	deferralTime *atomic.Pointer[time.Time]
 }
 
 func newRewriteLimits() rewriteLimits {
 	return rewriteLimits{
 		bytes: rate.NewLimiter(rewriteRate, maxRewriteSize), rows: rate.NewLimiter(scanRate, surveyRowCount),
 		rewrites: semaphore.NewWeighted(maxConcurrentRewrites), scans: semaphore.NewWeighted(maxConcurrentScans),
+		deferralTime: &atomic.Pointer[time.Time]{},
 	}
+}
+
+func (limits rewriteLimits) isDeferring() bool {
+	deferralTime := limits.deferralTime.Load()
+	return deferralTime != nil && time.Since(*deferralTime) < deferralDuration
 }
 
 // waitForRowTokens waits as long as a scan of rowCount extents takes at scanRate.
@@ -113,9 +124,13 @@ func (s *service) reportRewriteFailure(ctx context.Context, inode volume.InodeID
 func (s *service) rewriteFile(ctx context.Context, shard volume.ShardID, inode volume.InodeID) (isFinished bool, err error) {
 	isFinished = true
 	err = s.visitSparseChunks(ctx, shard, inode, namespace.Partition{}, func(chunks []*namespace.SparseChunk) error {
+		packs, err := s.planPacks(shard, chunks)
+		if err != nil {
+			return err
+		}
 		// A failure stops further rewrites but not the running ones, whose chunks would be left to the sweep.
 		rewrites, startCtx := errgroup.WithContext(ctx)
-		for _, sources := range packSources(chunks) {
+		for _, sources := range packs {
 			if !s.Shards.IsLeader(shard) || s.limits.rewrites.Acquire(startCtx, 1) != nil {
 				break
 			}
@@ -154,6 +169,31 @@ func (s *service) visitSparseChunks(
 	return visit(scan.Chunks)
 }
 
+// planPacks keeps the chunks that a snapshot retains apart from the others, whose rewrites need not wait for space.
+func (s *service) planPacks(shard volume.ShardID, chunks []*namespace.SparseChunk) ([][]*metapb.Extent, error) {
+	var freed, retained []*namespace.SparseChunk
+	err := s.Shards.View(shard, func(store kv.Reader) {
+		snapshots := namespace.LoadCatalog(store)
+		for _, sparse := range chunks {
+			if !snapshots.WouldRetainChunk(store, sparse.Chunk) {
+				freed = append(freed, sparse)
+			} else if !s.limits.isDeferring() {
+				retained = append(retained, sparse)
+			}
+		}
+	})
+	return append(packSources(freed), packSources(retained)...), err
+}
+
+// isRetained reports whether a snapshot keeps a chunk of sources. It may have been taken since planPacks.
+func (s *service) isRetained(shard volume.ShardID, sources []*metapb.Extent) (isRetained bool, err error) {
+	err = s.Shards.View(shard, func(store kv.Reader) {
+		snapshots := namespace.LoadCatalog(store)
+		isRetained = slices.ContainsFunc(sources, func(source *metapb.Extent) bool { return snapshots.WouldRetainChunk(store, source.Chunk) })
+	})
+	return isRetained, err
+}
+
 // packSources divides the extents of chunks among Rewrites. Those of one chunk stay adjacent, so that it is read once.
 func packSources(chunks []*namespace.SparseChunk) (packs [][]*metapb.Extent) {
 	size := 0
@@ -170,9 +210,15 @@ func packSources(chunks []*namespace.SparseChunk) (packs [][]*metapb.Extent) {
 
 // rewriteExtents copies sources to one new chunk. If the node fails before the commit, the sweep deletes that chunk.
 // A source that cannot be read is left out, so that one lost chunk does not keep the others.
+//
+// A rewrite of chunks that a snapshot retains frees nothing until that is deleted. It is deferrable: it waits in the queue while space is short.
 func (s *service) rewriteExtents(ctx context.Context, shard volume.ShardID, inode volume.InodeID, sources []*metapb.Extent) error {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
+	isDeferrable, err := s.isRetained(shard, sources)
+	if err != nil || isDeferrable && s.limits.isDeferring() {
+		return err
+	}
 	rewrite := &metapb.Rewrite{Inode: uint64(inode)}
 	var data []byte
 	for len(sources) > 0 {
@@ -198,7 +244,15 @@ func (s *service) rewriteExtents(ctx context.Context, shard volume.ShardID, inod
 	if err != nil {
 		return err
 	}
-	if rewrite.Chunk, err = s.Chunks.UploadChunk(ctx, volume.GetRewriteSession(shard), reserved.FirstMergeCounter, inode, data); err != nil {
+	upload := s.Chunks.UploadChunk
+	if isDeferrable {
+		upload = s.Chunks.UploadDeferrableChunk
+	}
+	rewrite.Chunk, err = upload(ctx, volume.GetRewriteSession(shard), reserved.FirstMergeCounter, inode, data)
+	if isDeferrable && errors.Is(err, chunk.ErrNoSpace) {
+		s.limits.deferralTime.Store(new(time.Now()))
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("uploading %d bytes: %w", len(data), err)
 	}
 	s.metrics.rewrittenBytes.Add(float64(len(data)))

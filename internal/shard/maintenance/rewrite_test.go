@@ -15,9 +15,12 @@ import (
 	"github.com/kivane/kivo/internal/chunk/chunktest"
 	"github.com/kivane/kivo/internal/cluster/config"
 	"github.com/kivane/kivo/internal/node/fsck"
+	"github.com/kivane/kivo/internal/node/snapshotcut"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/maintenance"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace/namespacetest"
+	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/testing/fsmodel"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/volume"
@@ -99,6 +102,26 @@ func TestLostChunkHoldsUpNoOtherRewrite(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, 5000, f.GetStoredSize())
 		require.EqualValues(t, 1, f.GetQueueLength(metapb.Queue_QUEUE_REWRITES))
+	})
+}
+
+func TestRewriteThatFreesNothingWaitsWhileSpaceIsShort(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.IsShortOfSpace.Store(true)
+		writeSparseFile(t, f.Volume, volume.LatestClusterVersion, 10)
+		_, err := f.GetSnapshotShards().Cut(t.Context(), &metapb.SnapshotID{Number: 1, Nonce: 1}, snapshotcut.Plan{})
+		require.NoError(t, err)
+		writeSparseFile(t, f.Volume, volume.LatestClusterVersion, 11)
+		time.Sleep(time.Minute)
+		require.Equal(t, 100_000+5000, f.GetStoredSize(), "only the file that the snapshot lacks is rewritten")
+		require.EqualValues(t, 1, f.GetQueueLength(metapb.Queue_QUEUE_REWRITES))
+		require.NoError(t, f.View(0, func(store kv.Reader) {
+			require.Zero(t, maintenance.EstimateGarbageSize(store, nil), "no upload may wait for the deferred rewrite")
+		}))
+
+		require.NoError(t, f.GetSnapshotShards().Delete(t.Context(), 0, &metapb.SnapshotID{Number: 1, Nonce: 1}))
+		f.waitForRewrites()
+		require.Equal(t, 2*5000, f.GetStoredSize())
 	})
 }
 

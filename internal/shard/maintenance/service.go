@@ -42,6 +42,8 @@ type Chunks interface {
 	ReadChunk(ctx context.Context, chunk *metapb.ChunkReference, offset, length uint32) ([]byte, error)
 	// UploadChunk durably stores data.
 	UploadChunk(ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte) (*metapb.ChunkReference, error)
+	// UploadDeferrableChunk is UploadChunk, except that it uses no reserve, and fails with chunk.ErrNoSpace while space is short.
+	UploadDeferrableChunk(ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte) (*metapb.ChunkReference, error)
 }
 
 // Config holds the dependencies of Run.

@@ -21,7 +21,7 @@ var nonOperands = []string{
 	// Apply only compares these with what an operand holds.
 	"Caller.approved_inodes", "ParentCheck.parent", "PathCheck.inode", "NameState.entry",
 	// Apply ignores the parent of a template, and accepts only the session's own chunks.
-	"Attributes.parent", "Extent.chunk", "Write.unconfirmed_chunks",
+	"Attributes.parent", "Extent.chunk", "Write.unconfirmed_chunks", "Write.abandoned_chunks",
 }
 
 // visitNumberPaths calls visit for each path from message to a fixed64 field. A message type occurs at most twice on a path.

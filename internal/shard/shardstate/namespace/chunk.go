@@ -3,6 +3,8 @@ package namespace
 import (
 	"encoding/binary"
 	"math"
+	"slices"
+	"syscall"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -70,6 +72,12 @@ func (catalog *Catalog) IsChunkNeeded(store kv.Reader, chunk *metapb.ChunkRefere
 	return record.isNeeded(catalog)
 }
 
+// WouldRetainChunk reports whether a snapshot would keep chunk if its last extent were removed now. catalog is that of store.
+func (catalog *Catalog) WouldRetainChunk(store kv.Reader, chunk *metapb.ChunkReference) bool {
+	record, isFound := loadChunkRecord(store, makeChunkKey(chunk))
+	return isFound && catalog.isCovered(record.birth, catalog.getEpoch())
+}
+
 func (m *mutation) isChunkSessionFenced(chunk *metapb.ChunkReference) bool {
 	session := volume.SessionID(chunk.GetSession())
 	return session.IsClient() && m.IsFenced(session)
@@ -128,6 +136,23 @@ func (m *mutation) releaseChunk(chunk *metapb.ChunkReference, removalEpoch uint6
 
 func (m *mutation) enqueueGarbage(chunk *metapb.ChunkReference) {
 	m.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_GARBAGE, Chunks: []*metapb.ChunkReference{chunk}})
+}
+
+// abandonChunks makes chunks garbage, unless they have been referenced. Their tombstones then refuse a Write that arrives late.
+func (m *mutation) abandonChunks(chunks []*metapb.ChunkReference) syscall.Errno {
+	isInvalid := func(chunk *metapb.ChunkReference) bool {
+		return !isValidChunk(m.Shard, chunk) || volume.SessionID(chunk.Session) != m.Session
+	}
+	if len(chunks) > volume.MaxAbandonedChunkCount || slices.ContainsFunc(chunks, isInvalid) {
+		return syscall.EINVAL
+	}
+	for _, chunk := range chunks {
+		if m.canReferenceChunk(chunk) {
+			m.retainChunk(chunk)
+			m.releaseChunk(chunk, 0)
+		}
+	}
+	return 0
 }
 
 // raiseSweepLowWatermark bars first references to chunk and to its session's earlier chunks.

@@ -84,6 +84,23 @@ func FindSparseChunks(store kv.Reader, inode volume.InodeID, partition Partition
 	return scan
 }
 
+// IsRewriteRetained reports whether a snapshot keeps a partly used chunk among the first extents of inode. A rewrite then probably frees nothing.
+func (catalog *Catalog) IsRewriteRetained(store kv.Reader, inode volume.InodeID) bool {
+	const sampleCount = 16
+	if !catalog.hasSnapshots() {
+		return false
+	}
+	prefix := makeKey(tableExtents, uint64(inode))
+	keys, values := loadRows(store, prefix, kv.GetPrefixEnd(prefix), sampleCount)
+	for index, key := range keys {
+		extent := &metapb.Extent{}
+		if kv.Decode(key, values[index], extent); isPartial(extent) && catalog.WouldRetainChunk(store, extent.Chunk) {
+			return true
+		}
+	}
+	return false
+}
+
 // ListPartialFiles returns the inodes from first on that have an extent for only a part of a chunk. It stops
 // after about rowCount extents, and returns the inode to continue with, or 0 at the end of the shard.
 func ListPartialFiles(store kv.Reader, first volume.InodeID, rowCount, maxFileCount int) (files []volume.InodeID, next volume.InodeID) {

@@ -92,6 +92,24 @@ func (f *fixture) newUpload(inode, counter uint64, data string) *metapb.Write {
 	}
 }
 
+func TestOnlyUnreferencedChunksOfTheSessionAreAbandoned(t *testing.T) {
+	f := newFixture(t)
+	f.requireErrno(0, f.write(writer, newCreate(10, "file", "text")))
+	saved, late := f.newUpload(10, 1, "saved"), f.newUpload(10, 2, "late")
+	saved.UnconfirmedChunks, late.UnconfirmedChunks = nil, nil
+	f.requireErrno(0, f.write(writer, saved))
+	abandonment := &metapb.Write{Inode: 11, AbandonedChunks: []*metapb.ChunkReference{saved.Extents[0].Chunk, late.Extents[0].Chunk}}
+
+	f.requireErrno(syscall.EINVAL, f.write(other, abandonment))
+	require.Empty(t, f.listGarbageCounters())
+	for range 2 {
+		f.requireErrno(0, f.write(writer, abandonment))
+		require.Equal(t, []uint64{2}, f.listGarbageCounters())
+	}
+	f.requireErrno(syscall.EIO, f.write(writer, late))
+	require.Equal(t, "saved", string(f.describe(10).Content))
+}
+
 func TestCreateBindsToExistingFile(t *testing.T) {
 	f := newFixture(t)
 	first := newCreate(10, "name", "first")

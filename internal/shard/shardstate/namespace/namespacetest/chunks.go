@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
+	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -14,6 +16,8 @@ type chunkID struct{ session, counter uint64 }
 
 // ChunkStore simulates the chunk stores of all regions. It implements maintenance.Chunks.
 type ChunkStore struct {
+	IsShortOfSpace atomic.Bool
+
 	mu     sync.Mutex
 	chunks map[chunkID][]byte
 }
@@ -26,6 +30,16 @@ func (store *ChunkStore) UploadChunk(_ context.Context, session volume.SessionID
 	defer store.mu.Unlock()
 	store.chunks[chunkID{uint64(session), counter}] = bytes.Clone(data)
 	return &metapb.ChunkReference{Session: uint64(session), Counter: counter, Inode: uint64(inode), Size: uint32(len(data))}, nil
+}
+
+// UploadDeferrableChunk is UploadChunk, unless IsShortOfSpace is set.
+func (store *ChunkStore) UploadDeferrableChunk(
+	ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte,
+) (*metapb.ChunkReference, error) {
+	if store.IsShortOfSpace.Load() {
+		return nil, chunk.ErrNoSpace
+	}
+	return store.UploadChunk(ctx, session, counter, inode, data)
 }
 
 // ReadChunk returns length bytes of chunk, starting at offset.
