@@ -401,6 +401,7 @@ Bugs:
 - [A backup misjudged its repository](bug-backup-misjudges-repository.md)
 - [A snapshot, or a file in one, was found by too little](bug-snapshot-found-by-too-little.md)
 - [A revocation missed certificates, sessions and nodes](bug-revocation-misses.md)
+- [A revoked administrator's change of an owner could apply late](bug-late-owner-change.md)
 - [Snapshots: the cut and the retention of chunks](snapshots.md)
 - [Building snapshots](snapshot-implementation.md)
 - [Backups](backups.md)

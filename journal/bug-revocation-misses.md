@@ -44,5 +44,5 @@ The command now names its caller, and the control log refuses it at apply. `kivo
 `regression/operator/revoked_administrator_changes_later.py` and `cut_off_node_lists_paths_to_revoked_administrator.py` show these.
 A review suspected two commands that this missed, and `regression/operator/revoked_administrator_changes_owner_or_snapshot.py` confirmed both: owners changed late in 5 of 5 runs, and a snapshot appeared in 1.
 The request for a snapshot reaches the leader under a node's certificate, so it now carries its administrator to the log. A change of an owner is checked by the control log, but applied by a shard, and its node
-resent it without end. It now sends it for at most 7 s after the start of that check, and then asks again. A copy that is already in the network can still apply later (by reading); closing that needs a fence in each shard.
+resent it without end. It now sends it for at most 7 s after the start of that check, and then asks again. A copy that was already in the network [could still apply later](bug-late-owner-change.md).
 `kivo status` and the repairs of one node, such as `trust-disk`, need no lease, since an operator needs them most without a quorum. So a cut-off node still takes them from a revoked administrator (by reading).

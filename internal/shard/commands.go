@@ -13,7 +13,14 @@ import (
 
 // Execute applies command at least once, and calls onReleased when its changes are released. The command is resent until isAbandoned.
 func (replica *Replica) Execute(command *metapb.Command, isAbandoned func() bool, onReleased func(*metapb.CommandResult), now time.Time) error {
-	return replica.commit(&metapb.LogEntry{Kind: &metapb.LogEntry_Command{Command: command}}, isAbandoned, func(entry *appliedEntry) {
+	return replica.ExecuteBefore(command, time.Time{}, isAbandoned, onReleased, now)
+}
+
+// ExecuteBefore is Execute for a command that no leader may append after appendDeadline, unless that is zero.
+func (replica *Replica) ExecuteBefore(
+	command *metapb.Command, appendDeadline time.Time, isAbandoned func() bool, onReleased func(*metapb.CommandResult), now time.Time,
+) error {
+	return replica.commit(&metapb.LogEntry{Kind: &metapb.LogEntry_Command{Command: command}}, appendDeadline, isAbandoned, func(entry *appliedEntry) {
 		condition := replica.release.getEntryCondition(entry)
 		// The next holder of a fenced session's lock must see that session's writes, wherever it runs.
 		// A recovery query vouches for an intent, whose prepare may not be released yet.
@@ -27,21 +34,21 @@ func (replica *Replica) Execute(command *metapb.Command, isAbandoned func() bool
 // Barrier calls onReleased once the replica has applied every entry that was
 // committed before the call, and no client can read what those entries replaced.
 func (replica *Replica) Barrier(isAbandoned func() bool, onReleased func(), now time.Time) error {
-	return replica.commit(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{IsBarrier: true}}}, isAbandoned, func(entry *appliedEntry) {
+	return replica.commit(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{IsBarrier: true}}}, time.Time{}, isAbandoned, func(entry *appliedEntry) {
 		var condition lease.Condition
 		condition.AddCumulative(entry.index)
 		replica.awaitRelease(condition, nil, onReleased)
 	}, now)
 }
 
-func (replica *Replica) commit(entry *metapb.LogEntry, isAbandoned func() bool, onApplied func(*appliedEntry), now time.Time) error {
+func (replica *Replica) commit(entry *metapb.LogEntry, appendDeadline time.Time, isAbandoned func() bool, onApplied func(*appliedEntry), now time.Time) error {
 	switch {
 	case entry.SizeVT() > volume.MaxOperationSize:
 		return raftgroup.ErrTooLarge
 	case replica.state == nil:
 		return ErrUnavailable
 	}
-	replica.propose(entry, &proposal{isAbandoned: isAbandoned, onApplied: onApplied}, now)
+	replica.propose(entry, &proposal{appendDeadline: appendDeadline, isAbandoned: isAbandoned, onApplied: onApplied}, now)
 	return nil
 }
 

@@ -815,9 +815,12 @@ func (x *CommandResult) GetTenant() *TenantResult {
 }
 
 type ExecuteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Command       *Command               `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Command *Command               `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	// If set, the encoded kivo.control.Caller of the administrator who has asked for command. The node has the control log check it, and
+	// lets no leader append command after a revocation may have returned. It answers EAGAIN if the check fails. A node of version 4 ignores it.
+	Administrator []byte `protobuf:"bytes,3,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +865,13 @@ func (x *ExecuteRequest) GetShard() uint32 {
 func (x *ExecuteRequest) GetCommand() *Command {
 	if x != nil {
 		return x.Command
+	}
+	return nil
+}
+
+func (x *ExecuteRequest) GetAdministrator() []byte {
+	if x != nil {
+		return x.Administrator
 	}
 	return nil
 }
@@ -2934,10 +2944,11 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\v2!.kivo.meta.NamespaceCommandResultR\tnamespace\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x125\n" +
 	"\bsnapshot\x18( \x01(\v2\x19.kivo.meta.SnapshotResultR\bsnapshot\x12/\n" +
-	"\x06tenant\x182 \x01(\v2\x17.kivo.meta.TenantResultR\x06tenant\"T\n" +
+	"\x06tenant\x182 \x01(\v2\x17.kivo.meta.TenantResultR\x06tenant\"z\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
-	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\"\x8f\x02\n" +
+	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\x12$\n" +
+	"\radministrator\x18\x03 \x01(\fR\radministrator\"\x8f\x02\n" +
 	"\aAcquire\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x120\n" +
 	"\n" +

@@ -309,6 +309,11 @@ func (m *ExecuteRequest) CloneVT() *ExecuteRequest {
 	r := new(ExecuteRequest)
 	r.Shard = m.Shard
 	r.Command = m.Command.CloneVT()
+	if rhs := m.Administrator; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Administrator = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1898,6 +1903,13 @@ func (m *ExecuteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Administrator) > 0 {
+		i -= len(m.Administrator)
+		copy(dAtA[i:], m.Administrator)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Administrator)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Command != nil {
 		size, err := m.Command.MarshalToSizedBufferVT(dAtA[:i])
@@ -4184,6 +4196,10 @@ func (m *ExecuteRequest) SizeVT() (n int) {
 	}
 	if m.Command != nil {
 		l = m.Command.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Administrator)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6525,6 +6541,40 @@ func (m *ExecuteRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			if err := m.Command.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Administrator", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Administrator = append(m.Administrator[:0], dAtA[iNdEx:postIndex]...)
+			if m.Administrator == nil {
+				m.Administrator = []byte{}
 			}
 			iNdEx = postIndex
 		default:

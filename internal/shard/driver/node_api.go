@@ -42,8 +42,13 @@ func (driver *Driver) Prefetch(request *metapb.PrefetchRequest) error {
 
 // Execute applies command at least once, and returns when its changes are released.
 func (driver *Driver) Execute(ctx context.Context, command *metapb.Command) (*metapb.CommandResult, error) {
+	return driver.ExecuteBefore(ctx, command, time.Time{})
+}
+
+// ExecuteBefore is Execute for a command that no leader may append after appendDeadline, unless that is zero.
+func (driver *Driver) ExecuteBefore(ctx context.Context, command *metapb.Command, appendDeadline time.Time) (*metapb.CommandResult, error) {
 	return driver.commit(ctx, func(isAbandoned func() bool, onReleased func(*metapb.CommandResult), now time.Time) error {
-		return driver.replica.Execute(command, isAbandoned, onReleased, now)
+		return driver.replica.ExecuteBefore(command, appendDeadline, isAbandoned, onReleased, now)
 	})
 }
 

@@ -28,6 +28,9 @@ func (service *shardsService) Execute(ctx context.Context, request *metapb.Execu
 	if err != nil {
 		return nil, err
 	}
+	if len(request.Administrator) > 0 {
+		return service.host.executeForAdministrator(ctx, replica, request)
+	}
 	return replica.Execute(ctx, request.Command)
 }
 
