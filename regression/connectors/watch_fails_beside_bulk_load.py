@@ -11,66 +11,17 @@ import os
 import subprocess
 import time
 
-from devcluster import KIVO, DevCluster, PromiseBroken, build_go_program, run_script
+from bulk_files import build_file_creator
+from devcluster import KIVO, DevCluster, PromiseBroken, run_script
 
 FILE_COUNT, LOADED_FILE_COUNT = 200_000, 1_500_000
 SHARD_SHIFT = 56
 TIMEOUT = 100
 
-# Arguments: DIRECTORY COUNT PREFIX.
-SOURCE = """
-package main
-
-import (
-	"context"
-	"fmt"
-	"log"
-	"os"
-	"strconv"
-	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/kivane/kivo/client"
-)
-
-func main() {
-	const batchSize = 250
-	ctx := context.Background()
-	volume, err := client.Connect(ctx, client.Options{Region: "east"})
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer volume.Close(ctx)
-	directory, err := volume.Resolve(ctx, os.Args[1])
-	if err != nil {
-		log.Fatal(err)
-	}
-	fileCount, _ := strconv.Atoi(os.Args[2])
-	var batches errgroup.Group
-	batches.SetLimit(32)
-	for start := 0; start < fileCount; start += batchSize {
-		batches.Go(func() error {
-			files := make([]client.NewFile, batchSize)
-			for index := range files {
-				files[index] = client.NewFile{Name: fmt.Sprintf("%s-%08d.jpg", os.Args[3], start+index), Mode: 0o644, AccessTime: time.Now(), ModifyTime: time.Now()}
-			}
-			for _, outcome := range volume.Inodes().CreateFiles(ctx, directory.Inode, files) {
-				if outcome.Err != nil {
-					log.Fatal(outcome.Err)
-				}
-			}
-			return nil
-		})
-	}
-	_ = batches.Wait()
-}
-"""
-
 
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster:
-        creator = build_go_program(cluster, SOURCE)
+        creator = build_file_creator(cluster)
         names = ["uploads", *(f"other{index}" for index in range(8)), "uploads/thumbnails"]
         for name in names[:-1]:
             (cluster.east / name).mkdir()

@@ -14,66 +14,17 @@ import subprocess
 import sys
 import threading
 
-from devcluster import KIVO, DevCluster, PromiseBroken, build_go_program, run_script
+from bulk_files import build_file_creator
+from devcluster import KIVO, DevCluster, PromiseBroken, run_script
 
 FILE_COUNT, LARGE_FILE_COUNT = 120_000, 2_000_000
 LINK_DELAY = "300ms"
 TIMEOUT = 45
 
-# Arguments: DIRECTORY COUNT.
-SOURCE = """
-package main
-
-import (
-	"context"
-	"fmt"
-	"log"
-	"os"
-	"strconv"
-	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/kivane/kivo/client"
-)
-
-func main() {
-	const batchSize = 250
-	ctx := context.Background()
-	volume, err := client.Connect(ctx, client.Options{Region: "east"})
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer volume.Close(ctx)
-	directory, err := volume.Resolve(ctx, os.Args[1])
-	if err != nil {
-		log.Fatal(err)
-	}
-	fileCount, _ := strconv.Atoi(os.Args[2])
-	var batches errgroup.Group
-	batches.SetLimit(32)
-	for start := 0; start < fileCount; start += batchSize {
-		batches.Go(func() error {
-			files := make([]client.NewFile, batchSize)
-			for index := range files {
-				files[index] = client.NewFile{Name: fmt.Sprintf("upload-%08d.jpg", start+index), Mode: 0o644, AccessTime: time.Now(), ModifyTime: time.Now()}
-			}
-			for _, outcome := range volume.Inodes().CreateFiles(ctx, directory.Inode, files) {
-				if outcome.Err != nil {
-					log.Fatal(outcome.Err)
-				}
-			}
-			return nil
-		})
-	}
-	_ = batches.Wait()
-}
-"""
-
 
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster:
-        creator = build_go_program(cluster, SOURCE)
+        creator = build_file_creator(cluster)
         (cluster.east / "uploads").mkdir()
         watcher = subprocess.Popen([KIVO, "watch", "--json", cluster.east / "uploads"], stdout=subprocess.PIPE, text=True)
         timer = threading.Timer(TIMEOUT, watcher.kill)
@@ -81,7 +32,7 @@ def check(is_control: bool) -> None:
             if json.loads(watcher.stdout.readline())["event"] != "ready":
                 raise RuntimeError("the first line is not ready")
             is_large = "--large" in sys.argv and not is_control
-            cluster.run_command(creator, "/uploads", str(LARGE_FILE_COUNT if is_large else FILE_COUNT), timeout=900)
+            cluster.run_command(creator, "/uploads", str(LARGE_FILE_COUNT if is_large else FILE_COUNT), "upload", timeout=900)
             (cluster.west / "uploads/last").write_text("saved")
             if not is_control and not is_large:
                 cluster.inject_fault("delay", "east-0", LINK_DELAY)

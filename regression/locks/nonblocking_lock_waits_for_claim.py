@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from devcluster import DevCluster, PromiseBroken, run_script
+from local_locks import prepare_local_locks
 
 MAX_DURATION = 3
 
@@ -18,15 +19,8 @@ MAX_DURATION = 3
 def check(is_control):
     file_count = 1 if is_control else 400
     with DevCluster("--shards", "1", "--mounts-per-region", "2") as cluster:
-        holder_directory, waiter_directory = cluster.east / "sessions", cluster.get_mount("east-1") / "sessions"
-        holder_directory.mkdir()
-        names = [str(index) for index in range(file_count)]
         executor = ThreadPoolExecutor(32)
-        list(executor.map(lambda name: (holder_directory / name).write_text("0"), [*names, "warmup"]))
-        time.sleep(6)
-        for directory in holder_directory, waiter_directory:
-            with open(directory / "warmup") as file:
-                fcntl.flock(file, fcntl.LOCK_EX)
+        holder_directory, waiter_directory, names = prepare_local_locks(cluster, file_count)
         holders = [os.open(holder_directory / name, os.O_RDWR) for name in names]
         waiters = [os.open(waiter_directory / name, os.O_RDWR) for name in names]
         prober = os.open(waiter_directory / names[-1], os.O_RDWR)
