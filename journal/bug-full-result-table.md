@@ -11,7 +11,7 @@ when they are sent. Apply is unchanged. A client of version 4 keeps the bug.
 **A wrong first version** held back every operation past the limit. If the last of them is chained to the delayed one, the low watermark waits for it, and it for the low watermark. Such a successor is
 exempt, and the remaining 1,024 results are for those.
 
-**Test.** `TestOperationsWaitInTheClientWhileTheResultTableIsFull`. The tester's script, `stress/full_result_table_blocks_calls_forever`, passed in 5 of 5 runs and was then removed: it reaches its
+**Test.** `TestOperationsWaitInTheClientWhileTheResultTableIsFull`. The tester's script, `stress/full_result_table_blocks_calls_forever`, passed in 6 of 6 runs. It is in `full_size.txt`, since it reaches its
 assertion only on a host that makes 6,500 changes per second.
 
 **Cost.** None below the limit. At it, the client's other changes in that shard still wait for the delayed call. Ending that needs results that are acknowledged one by one, in a new stored format.

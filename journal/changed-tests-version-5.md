@@ -58,7 +58,7 @@ These repeat a kept test's bug, or need a mechanism or a release that is gone. T
 | `removals_fail_create_in_short_partition` | `creates/removals_elsewhere_refuse_create` | no verdict: its removals took so long that the session ended |
 | `sync_deletes_saved_copy_of_placeholder` | nothing; placeholders are gone | cannot run |
 | `deletion_under_snapshot_stops_full_volume` | `data/deletion_under_snapshot_exhausts_disks`, an open bug | not run |
-| `partition_loses_untaken_locks` | `locks/reclaim_loses_untouched_lock` has the symptom, but not the limit of 65,536 holders | not run |
+| `partition_loses_untaken_locks` | `locks/reclaim_loses_untouched_lock` has the symptom, but not the limit of 65,536 holders. The script itself is now in `full_size.txt` | passes |
 | Four cases of an upgrade from version 3 | the [refusal of that version](bug-upgrade-state-inferred.md#tests) | cannot run |
 
 ## Changes since `40fb06e0`
@@ -70,7 +70,7 @@ The same review, by a model that wrote none of them, of `40fb06e0` and each late
 | `TestFilteredCacheAgreesWithMemory` | Eviction replaced its full filter, so no loaded segment was scanned again in any seed | Repaired: it fills segments too. It now fails if a key that is set during such a scan is dropped |
 | `TestUnlockWritesEachStreamOnce` | It no longer checked how many streams `Unlock` writes itself, or that `Hold` precedes `Send` | Repaired. It now fails without the bound on those writes |
 | `TestLateLockedUpdatesAddLockEntriesAtAFixedRate` | Its updates no longer overlap, under the same limit of 900 lock operations | Weaker, since the deferral of claims broke the order of waiters and was removed. The old workload takes 3,600. `TestOverlappingLateLockedUpdatesAreAllKept` keeps its check of the content |
-| `stress/full_result_table_blocks_calls_forever` | Deleted with its fix, because it needs a fast host | Weaker, and not repaired. Its replacement has a fake node, so no test fills a real shard's table from a real client. CI had skipped the script |
+| `stress/full_result_table_blocks_calls_forever` | Deleted with its fix, because it needs a fast host | Weaker, since its replacement has a fake node. The script is back, in `full_size.txt`, and passes. CI skips it, as before |
 | `lost_create_leaves_no_file`, `TestNoChangeSucceedsOnALostCreate` | The first append after a lost create must fail, and the second succeed | Accepted: the manual changed with them, and both results are required. The cost is one `EIO` for a program that starts again by an append |
 | `TestSlowReplicaKeepsItsLeaseUnderOverload` | Split in two, since the only slow replica now releases its lease | Accepted. The old workload needs 20,000 results instead of 7,000, and allows only that release. Two slow replicas keep the old limits |
 | `logs-version-5.json.gz` of `shardstate`, and its generator | Recorded again, with lock markers | Accepted only because version 5 is unreleased. The previous file no longer replays, so nodes of `40fb06e0` cannot share a cluster of version 5 with later ones. The logs of released versions are unchanged |

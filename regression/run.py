@@ -21,6 +21,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent
 OUTCOMES = {0: "PASS", 1: "FAIL"}
 LIST_NAMES = ("expected_failures", "limits")
+FULL_SIZE_LIST_NAME = "full_size"
 DURATIONS_PATH = ROOT / "durations.list"
 # A listed script that fails in 90% of its runs passes this many in a row once in 100,000 times.
 LISTED_RUN_COUNT = 5
@@ -68,15 +69,20 @@ def read_list_entries(scripts: dict[str, Path]) -> dict[str, ListEntry]:
 
 def select_names(patterns: list[str], scripts: dict[str, Path], entries: dict[str, ListEntry]) -> set[str]:
     """Returns the scripts that patterns select by AREA, SCRIPT, AREA/SCRIPT or list name, or all but the slow ones if patterns is empty."""
+    full_size_names = {name for name, *_ in read_rows(ROOT / f"{FULL_SIZE_LIST_NAME}.txt")}
+    if unknown_names := full_size_names - scripts.keys():
+        sys.exit(f"{FULL_SIZE_LIST_NAME}.txt lists {min(unknown_names)}, which is not a script")
     selected_names: set[str] = set()
     for pattern in patterns:
-        if pattern in LIST_NAMES:
+        if pattern == FULL_SIZE_LIST_NAME:
+            selected_names.update(full_size_names)
+        elif pattern in LIST_NAMES:
             selected_names.update(name for name, entry in entries.items() if entry.list_name == pattern)
         elif matches := [name for name in scripts if pattern.removesuffix(".py") in (name, *name.split("/"))]:
             selected_names.update(matches)
         else:
             sys.exit(f"no area, script or list is named {pattern!r}")
-    return selected_names if patterns else {name for name in scripts if name not in entries or not entries[name].is_slow}
+    return selected_names if patterns else {name for name in scripts.keys() - full_size_names if name not in entries or not entries[name].is_slow}
 
 
 def read_durations(scripts: dict[str, Path]) -> dict[str, float]:
@@ -141,7 +147,7 @@ def describe_mismatch(name: str, outcome: str, entry: ListEntry | None) -> str |
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", metavar="NAME", help="AREA, SCRIPT, AREA/SCRIPT, expected_failures or limits; default: all but the slow ones")
+    parser.add_argument("names", nargs="*", metavar="NAME", help="AREA, SCRIPT, AREA/SCRIPT, expected_failures, limits or full_size; default: all but the slow ones")
     parser.add_argument("--kivo", default="bin/kivo")
     parser.add_argument("--control", action="store_true", help="leave each trigger out; every script must pass")
     parser.add_argument("--jobs", type=int, default=8)

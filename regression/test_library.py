@@ -35,7 +35,7 @@ class RunnerTest(unittest.TestCase):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         for name in ("run.py", "devcluster.py", "polling.py"):
             shutil.copy(ROOT / name, self.directory)
-        for name in ("expected_failures.txt", "limits.txt", "durations.list"):
+        for name in ("expected_failures.txt", "limits.txt", "full_size.txt", "durations.list"):
             (self.directory / name).write_text(file_contents.get(Path(name).stem, ""))
         (self.directory / "runs").touch()
         (self.directory / "area").mkdir()
@@ -44,6 +44,12 @@ class RunnerTest(unittest.TestCase):
         arguments = [sys.executable, "run.py", "--jobs", "1", "--log-directory", "logs", *flags]
         process = subprocess.run(arguments, cwd=self.directory, capture_output=True, text=True)
         return process.returncode, (self.directory / "runs").read_text().split(), process.stdout + process.stderr
+
+    def test_full_size_script_runs_only_on_request_and_must_pass(self) -> None:
+        scripts = {"a": ["FAIL"], "b": ["PASS"]}
+        self.assertEqual(self.run_runner(scripts, full_size="area/a")[:2], (0, ["b"]))
+        self.assertEqual(self.run_runner(scripts, "full_size", full_size="area/a")[:2], (1, ["a"]))
+        self.assertEqual(self.run_runner(scripts, full_size="area/c")[:2], (1, []))
 
     def test_exit_status_and_run_count(self) -> None:
         for entry, outcomes, expected_status, expected_run_count in [
