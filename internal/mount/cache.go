@@ -118,6 +118,7 @@ func (cache *kernelCache) forgetNode(inode client.Inode, lookupCount uint64) {
 // removeExpiredRecords bounds the records by the open files and the requests of the last seconds. It returns the count of the rest.
 // It keeps the nodes with events that requests which started at oldestStartTime or later must know.
 func (cache *kernelCache) removeExpiredRecords(oldestStartTime time.Time) int {
+	cache.extendStalledGrants()
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	now := time.Now()

@@ -48,6 +48,8 @@ type cacheCore struct {
 	hasLeftFileSystem func(threadID uint32) bool
 	// getPath returns the path of a node from the root of the mount, or "".
 	getPath func(identity client.Inode) string
+	// reportLostStores fails the mappings of file, if it can have a writable one.
+	reportLostStores func(file *openFile)
 	// reloadCount counts the reloads of permissions in progress.
 	reloadCount atomic.Int32
 

@@ -22,7 +22,8 @@ type pathComponent struct {
 
 // correctPosition returns nil once the kernel has directory at a name that it had during the call, or if it has none inside the mount.
 // With isDisplaced, the kernel may have invalidated the entry at the right position. ESTALE means that directory has been collected.
-func (watcher *directoryWatcher) correctPosition(ctx context.Context, directory client.Inode, isDisplaced bool) error {
+// Unless waitsForLocks, it fails with EBUSY or ETIMEDOUT if the supervisor's walk is blocked.
+func (watcher *directoryWatcher) correctPosition(ctx context.Context, directory client.Inode, isDisplaced, waitsForLocks bool) error {
 	fileSystem := watcher.fileSystem
 	// This waits for the outcome of a rename whose other shards may not have recalled the name yet.
 	attributes, err := fileSystem.inodes.GetPermissions(ctx, directory)
@@ -39,10 +40,10 @@ func (watcher *directoryWatcher) correctPosition(ctx context.Context, directory 
 	if len(path) == 0 {
 		return err
 	}
-	err = watcher.moveEntries(ctx, path)
+	err = watcher.moveEntries(ctx, path, waitsForLocks)
 	// The holder of a directory's lock may itself wait for a barrier, so the walk gets only one more attempt.
 	if errors.Is(err, syscall.EBUSY) && wait.Sleep(ctx, directoryLockTimeout) == nil {
-		err = watcher.moveEntries(ctx, path)
+		err = watcher.moveEntries(ctx, path, waitsForLocks)
 	}
 	return err
 }
@@ -97,14 +98,26 @@ func (fileSystem *fileSystem) findName(ctx context.Context, parent, directory cl
 }
 
 // moveEntries brings each directory of path there.
-func (watcher *directoryWatcher) moveEntries(ctx context.Context, path []pathComponent) error {
+func (watcher *directoryWatcher) moveEntries(ctx context.Context, path []pathComponent, waitsForLocks bool) error {
 	select {
 	case watcher.walkSlot <- struct{}{}:
-		defer func() { <-watcher.walkSlot }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	return watcher.walkPath(path)
+	var err error
+	walked := make(chan struct{})
+	go func() {
+		defer close(walked)
+		err = watcher.walkPath(path, waitsForLocks)
+	}()
+	// A walk through a stopped shard must not keep the slot.
+	isWalked := wait.UntilClosed(walked, maxWalkBarrierTime)
+	<-watcher.walkSlot
+	if !isWalked && !waitsForLocks {
+		return syscall.ETIMEDOUT
+	}
+	<-walked
+	return err
 }
 
 // isOutdatedWalk reports whether a walk of the supervisor expects name to resolve to another inode than current, which is 0 for an absent name.
@@ -119,23 +132,14 @@ func (watcher *directoryWatcher) isOutdatedWalk(name client.Name, current client
 }
 
 // walkPath has the supervisor look up path, which makes d_splice_alias move each of its directories there.
-func (watcher *directoryWatcher) walkPath(path []pathComponent) error {
+func (watcher *directoryWatcher) walkPath(path []pathComponent, waitsForLocks bool) error {
 	names := make([]string, len(path))
 	for index, component := range path {
 		names[index] = component.name.Name
 	}
-	var err error
-	walked := make(chan struct{})
 	watcher.walks.Store(&path, nil)
-	go func() {
-		defer close(walked)
-		defer watcher.walks.Delete(&path)
-		err = watcher.link.WalkPath(supervisor.Target{NodeID: uint64(path[len(path)-1].directory), Path: strings.Join(names, "/")})
-	}()
-	// A walk through a stopped shard must not keep the slot.
-	if !wait.UntilClosed(walked, maxWalkBarrierTime) {
-		return syscall.ETIMEDOUT
-	}
+	err := watcher.link.WalkPath(supervisor.Target{NodeID: uint64(path[len(path)-1].directory), Path: strings.Join(names, "/")}, waitsForLocks)
+	watcher.walks.Delete(&path)
 	switch {
 	case err == nil:
 		for _, component := range path {

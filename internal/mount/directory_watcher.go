@@ -220,16 +220,27 @@ func (watcher *directoryWatcher) scanDirectories(ctx context.Context) {
 }
 
 // resolveBarrier releases barrier once its subdirectories in use have their current positions.
-// It has no timeout, because the outcome of a rename can take a lease term or a failover. Only the waits for the kernel have one.
+// It has no timeout, because the outcome of a rename can take a lease term or a failover. A walk that waits for a kernel lock
+// lets only those callers pass that may hold one. So that lock is released, and no path walk meets an outdated entry meanwhile.
 func (watcher *directoryWatcher) resolveBarrier(ctx context.Context, barrier *walkBarrier, used map[client.Inode]bool) {
-	var checks sync.WaitGroup
+	var checks, moves sync.WaitGroup
 	slices.Sort(barrier.subdirectories)
 	for _, directory := range slices.Compact(barrier.subdirectories) {
-		if used[directory] {
-			checks.Go(func() { _ = watcher.correctPosition(ctx, directory, false) }) // watchDirectory repeats a failed check.
+		if !used[directory] {
+			continue
 		}
+		checks.Add(1)
+		moves.Go(func() {
+			err := watcher.correctPosition(ctx, directory, false, false)
+			checks.Done()
+			if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.ETIMEDOUT) {
+				_ = watcher.correctPosition(ctx, directory, false, true) // watchDirectory repeats a failed check.
+			}
+		})
 	}
 	checks.Wait()
+	close(barrier.checked)
+	moves.Wait()
 	watcher.fileSystem.cache.attributes.releaseBarrier(barrier)
 }
 
@@ -240,7 +251,7 @@ func (watcher *directoryWatcher) watchDirectory(ctx context.Context, directory c
 		content, pin, err := watcher.fileSystem.inodes.PinContent(ctx, directory)
 		if err == nil {
 			context.AfterFunc(ctx, pin.Release)
-			err = watcher.correctPosition(ctx, directory, isDisplaced)
+			err = watcher.correctPosition(ctx, directory, isDisplaced, false)
 		}
 		if isDisplaced = isDisplaced && err != nil; errors.Is(err, syscall.ESTALE) || err == nil && content.IsLeased {
 			return

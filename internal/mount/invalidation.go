@@ -1,12 +1,14 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -46,9 +48,20 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 			cache.attributes.revokeAttributes(inode)
 		}
 	}
-	for _, drop := range drops {
-		cache.pages.waitForRecalledPages(drop, time.Now().Add(maxKernelTimeout))
+	if len(drops) == 0 {
+		return
 	}
+	ctx, cancel := newRecallContext()
+	defer cancel()
+	for _, drop := range drops {
+		cache.pages.waitForRecalledPages(ctx, drop)
+	}
+}
+
+// newRecallContext bounds the waits of a recall. The lease is not renewed while the acknowledgement
+// is outstanding, so it has ended by this timeout, and no writer waits.
+func newRecallContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), volume.LeaseTerm)
 }
 
 // ExpireLeases implements [client.CacheObserver].

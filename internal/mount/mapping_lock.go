@@ -16,6 +16,8 @@ const mappingLockTimeout = time.Second
 
 var errMappingRefused = fmt.Errorf("the descriptor's shared mapping has lost stores, or another mount maps the file: %w", syscall.EIO)
 
+var errAbandonedRead = errors.New("pages were dropped before the caller of a read into them was known to have made them dirty")
+
 // startMappingLock follows a write-back, which is the first proof that file has a shared writable mapping.
 //
 // The stores so far were made under the write lease, and are kept: a program may have acknowledged them
@@ -53,6 +55,13 @@ func (fileSystem *fileSystem) refuseMapping(file *openFile, cause error) {
 	if !file.isMappingRefused.Swap(true) {
 		fileSystem.logger.Error("a shared writable mapping is refused until its descriptor is closed", "inode", file.inode, "error", cause)
 		fileSystem.cache.pages.discardPages(file.inode)
+	}
+}
+
+// reportLostStores implements cacheCore.reportLostStores.
+func (fileSystem *fileSystem) reportLostStores(file *openFile) {
+	if fileSystem.cache.pages.isMappable(file) {
+		fileSystem.refuseMapping(file, errAbandonedRead)
 	}
 }
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"slices"
 	"syscall"
 	"time"
@@ -90,8 +91,9 @@ func (cache *pageCache) recallPagesLocked(inodes []client.Inode, isDiverged bool
 
 // waitForRecalledPages waits for a drop unless a request blocks it, which may wait for the writer that waits for this recall.
 // The drop then completes later, and the next refresh waits for it. Fills keep only their own pages, and read again.
-func (cache *pageCache) waitForRecalledPages(drop pageDrop, deadline time.Time) {
-	for skipsFills := false; !wait.UntilClosed(drop.dropped, blockedNotificationTimeout) && time.Now().Before(deadline); {
+// A slow drop is no reason to acknowledge a recall, so for one of those ctx lasts as long as the lease.
+func (cache *pageCache) waitForRecalledPages(ctx context.Context, drop pageDrop) {
+	for skipsFills := false; !wait.UntilClosed(drop.dropped, blockedNotificationTimeout) && ctx.Err() == nil; {
 		status := drop.node.content.GetDropStatus()
 		if status.IsBlocked || status.HasFills && !status.IsDropping {
 			return

@@ -18,6 +18,10 @@ type pendingReply struct {
 	// keys are names, and inodes with an empty name.
 	keys      []client.Name
 	isWritten atomic.Bool
+	// isProcessed is set once the thread is known to have started the timeouts.
+	isProcessed bool
+	// firstState is that of the thread at the first check of extendStalledGrants, or the zero value.
+	firstState threadinfo.SchedulingState
 }
 
 // pendingReplyTable holds the last timeouts that each thread was sent, until it is known to have processed them.
@@ -40,8 +44,44 @@ func (table pendingReplyTable) addKey(reply *reply, key client.Name) {
 // removeExpired forgets the replies whose grants are no longer notified.
 func (table pendingReplyTable) removeExpired(now time.Time) {
 	maps.DeleteFunc(table, func(_ uint32, last *pendingReply) bool {
-		return now.Sub(last.grantTime) > maxKernelTimeout+replyProcessingTimeout+notificationGracePeriod
+		return last.isProcessed && now.Sub(last.grantTime) > maxKernelTimeout+replyProcessingTimeout+notificationGracePeriod
 	})
+}
+
+// extendStalledGrants keeps the record of a timeout for as long as its thread may have yet to start it. It runs every maintenanceInterval.
+// notificationGracePeriod covers a thread that starts its timeouts before its first check, or between two.
+func (cache *kernelCache) extendStalledGrants() {
+	due := pendingReplyTable{}
+	cache.mu.Lock()
+	for threadID, last := range cache.pendingReplies {
+		if !last.isProcessed && time.Since(last.grantTime) >= notificationGracePeriod-maintenanceInterval {
+			due[threadID] = last
+		}
+	}
+	cache.mu.Unlock()
+	for threadID, last := range due {
+		state := cache.readScheduling(threadID)
+		cache.mu.Lock()
+		if !last.firstState.IsRunnable {
+			last.firstState = state
+		}
+		if last.isProcessed = !state.IsRunnable || state.CPUTicks-last.firstState.CPUTicks >= replyTickCount; !last.isProcessed {
+			for _, key := range last.keys {
+				cache.extendGrantLocked(key, time.Now().Add(maxKernelTimeout+replyProcessingTimeout))
+			}
+		}
+		cache.mu.Unlock()
+	}
+}
+
+// extendGrantLocked sets the expiry of key, unless that has been revoked.
+func (cache *kernelCache) extendGrantLocked(key client.Name, expiry time.Time) {
+	if entry, isGranted := cache.names.entries.grants[key]; isGranted && !entry.isEnding {
+		entry.expiry = expiry
+		cache.names.entries.grants[key] = entry
+	} else if node := cache.nodes.active[key.Directory]; key.Name == "" && node != nil && node.attributes != (grant{}) {
+		node.attributes.expiry = expiry
+	}
 }
 
 // checkTransit precedes a notification of key, and reports whether a reply with granted may still be on its way.

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/mount/threadinfo"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const starvationTime = 5 * replyProcessingTimeout
@@ -60,4 +62,33 @@ func TestSchedulingStateIsThatOfTheThread(t *testing.T) {
 	state := threadinfo.ReadSchedulingState(uint32(unix.Gettid()))
 	require.True(t, state.IsRunnable)
 	require.InDelta(t, (usage.Utime.Nano()+usage.Stime.Nano())/int64(10*time.Millisecond), state.CPUTicks, replyTickCount)
+}
+
+func TestRecordsOutlastAStallOfTheirRecipient(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		var hasRun atomic.Bool
+		fixture.readScheduling = func(uint32) threadinfo.SchedulingState { return threadinfo.SchedulingState{IsRunnable: !hasRun.Load()} }
+		runMaintenance := func() (recordCount int) {
+			for range 20 {
+				time.Sleep(maintenanceInterval)
+				recordCount = fixture.removeExpiredRecords(time.Now())
+			}
+			return recordCount
+		}
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1))
+		runMaintenance()
+		hasRun.Store(true)
+		fixture.recall()
+		require.Equal(t, []string{"entry a expire_only=true", "attributes 7"}, fixture.kernel.takeNotifications())
+		require.Zero(t, runMaintenance())
+	})
+}
+
+func TestRecallWaitsForASlowDropUntilItsLeaseEnds(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		file, _ := fixture.open(syscall.O_RDONLY, 1)
+		fixture.fillPages(file)
+		defer fixture.kernel.block()()
+		require.GreaterOrEqual(t, fixture.recall(), volume.LeaseTerm)
+	})
 }

@@ -240,7 +240,7 @@ func (cache *mappingCache) waitForDirtyPages(read *directRead) {
 	answerTime, backoff := time.Now(), wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}
 	for {
 		// A thread that is preempted inside request_wait_answer has the state of a sleeping one, but shows no call.
-		_, isOnRunQueue := threadinfo.PeekSystemCall(read.threadID)
+		call, isOnRunQueue := threadinfo.PeekSystemCall(read.threadID)
 		state := cache.readScheduling(read.threadID)
 		isAsleep := !isOnRunQueue && !state.IsRunnable && !state.IsUninterruptible
 		cache.mu.Lock()
@@ -249,13 +249,38 @@ func (cache *mappingCache) waitForDirtyPages(read *directRead) {
 		if hasLaterRequest || isAsleep || state.CPUTicks-first.CPUTicks >= replyTickCount {
 			return
 		}
-		// Without the stack, the thread may also wait for a page whose fill waits for the drop.
-		if isDirtying, isKnown := threadinfo.IsDirtyingPages(read.threadID, state); isKnown && !isDirtying ||
-			!isKnown && state.IsUninterruptible && (hasLaterFill || time.Since(answerTime) > maxReadWaitTime) {
+		isDirtying, isKnown := threadinfo.IsDirtyingPages(read.threadID, state)
+		if isKnown && !isDirtying {
 			return
+		}
+		// Without the stack, the thread may also wait for a page whose fill waits for the drop.
+		if !isKnown && state.IsUninterruptible {
+			isInPageFault := call.IsKnown && call.Number == -1
+			if hasLaterFill || isInPageFault || time.Since(answerTime) > maxReadWaitTime && cache.abandonRead(read) {
+				return
+			}
 		}
 		time.Sleep(backoff.Next())
 	}
+}
+
+// abandonRead reports whether a drop waits for an answered read. The drop loses its data if that is in
+// a page that a write-back has cleaned, so the mappings of such a file are refused first, and msync fails.
+func (cache *mappingCache) abandonRead(read *directRead) bool {
+	var affected []*openFile
+	cache.mu.Lock()
+	isAwaited := slices.ContainsFunc(read.pinnedNodes, func(node *node) bool { return node.mapping.pins.activeDropCount > 0 })
+	for _, node := range read.pinnedNodes {
+		state := &node.mapping.pins
+		if isAwaited && len(read.pinned.Buffers[uint64(state.inode)]) > 0 && len(state.writeBacks) > 0 {
+			affected = append(affected, node.files...)
+		}
+	}
+	cache.mu.Unlock()
+	for _, file := range affected {
+		cache.reportLostStores(file)
+	}
+	return isAwaited
 }
 
 // runDrop calls notify, which drops pages of node, when every admitted read into them is released. It admits none meanwhile.

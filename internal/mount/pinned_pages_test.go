@@ -99,3 +99,25 @@ func TestWriteBackLogForgetsNoRefill(t *testing.T) {
 	require.Len(t, log, maxWriteBackCount)
 	assert.Equal(t, writeBackEntry{content.Range{Start: 0, End: (maxWriteBackCount + 1) * content.PageSize}, startTime.Add(time.Second), true}, log[0])
 }
+
+func TestDropThatOvertakesAnAnsweredReadReportsCleanedPages(t *testing.T) {
+	for _, isCleaned := range []bool{false, true} {
+		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+			var reportCount atomic.Int32
+			fixture.reportLostStores = func(*openFile) { reportCount.Add(1) }
+			fixture.readScheduling = func(uint32) threadinfo.SchedulingState { return threadinfo.SchedulingState{IsUninterruptible: true} }
+			reader, node := fixture.beginMappedRead()
+			read := reader.reply.directRead
+			require.NoError(t, reader.admitDirectRead(nil))
+			read.pinned.Buffers[uint64(testInode)] = make([]threadinfo.AddressRange, 1)
+			if isCleaned {
+				fixture.mappings.repairWriteBack(node, 0, []byte{0})
+			}
+			fixture.finishReply(&reader.reply)
+			time.Sleep(5 * maxReadWaitTime)
+			require.Zero(t, reportCount.Load(), "no drop waits")
+			fixture.dropRange(testInode, node, content.WholeFile)
+			require.Equal(t, isCleaned, reportCount.Load() == 1)
+		})
+	}
+}

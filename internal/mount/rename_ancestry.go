@@ -66,7 +66,7 @@ func (handler *handler) retryAfterMove(directory, parent client.Inode, threadID 
 		ctx, cancel := context.WithTimeout(context.Background(), maxEntryMoveTime)
 		defer cancel()
 		for range maxAttemptCount {
-			if watcher.correctPosition(ctx, directory, false) == nil {
+			if watcher.correctPosition(ctx, directory, false, false) == nil {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kivane/kivo/client"
@@ -67,6 +68,14 @@ func (cache *sizeCache) beginRaise(inode client.Inode, node *node, size uint64, 
 	}
 }
 
+// addPaddedReader records the caller of a short fill. It forgets the earlier ones that have since been seen asleep.
+func (cache *sizeCache) addPaddedReader(node *node, threadID uint32) {
+	node.content.RemovePaddedReaders(slices.DeleteFunc(slices.Clone(node.content.GetPaddedReaders()), func(reader content.PaddedReader) bool {
+		return time.Since(reader.FillTime) < notificationGracePeriod || cache.readScheduling(reader.ThreadID).IsRunnable
+	}))
+	node.content.AddPaddedReader(threadID)
+}
+
 // removePadding drops the padded pages of raise, and waits for the readers that may have kept one.
 func (cache *sizeCache) removePadding(inode client.Inode, node *node, raise content.Raise) {
 	if !raise.Padded.IsEmpty() {
@@ -82,7 +91,7 @@ func (cache *sizeCache) removePadding(inode client.Inode, node *node, raise cont
 		if first.IsHidden {
 			time.Sleep(invisibleThreadDelay)
 		}
-		cache.waitWhileRunnable(reader.ThreadID, first, func() bool { return time.Now().Before(reader.Deadline) })
+		cache.waitWhileRunnable(reader.ThreadID, first, func() bool { return true })
 	}
 	node.content.RemovePaddedReaders(readers)
 }

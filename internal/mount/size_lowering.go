@@ -32,7 +32,7 @@ func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease,
 			// The file may only have grown since the read.
 			file.node.beginLowering(requested.RoundToPages(), end)
 			defer file.node.content.EndLowering()
-			defer file.node.content.AddPaddedReader(handler.reply.threadID, notificationGracePeriod)
+			defer cache.sizes.addPaddedReader(file.node, handler.reply.threadID)
 			if writeLease != nil {
 				pin := writeLease.pin.HoldLease()
 				defer func() { go file.node.releaseAfterReloads(pin) }()
@@ -66,12 +66,12 @@ func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease,
 		if cache.sizes.isResizing(file.node) {
 			deadline, remainingTime = time.Now().Add(maxLoweringTime), maxLoweringTime
 		}
-		isExpired := remainingTime <= 0
-		if isExpired && errors.Is(err, supervisor.ErrLargerSize) && threadinfo.ReadSystemCall(target.ThreadID).MayBeRead() {
-			// A page fault is answered instead: a mapping shows the padding anyway, and an error would be SIGBUS.
+		if remainingTime <= 0 && errors.Is(err, supervisor.ErrLargerSize) {
+			// Every reader would get the padding of a cached page, so a page fault fails too. That unlocks the page
+			// for the call that keeps the size. filemap_fault reads it at least once more before it raises SIGBUS.
 			return 0, syscall.EINTR
 		}
-		if isExpired || !errors.Is(err, supervisor.ErrLargerSize) {
+		if !errors.Is(err, supervisor.ErrLargerSize) {
 			if err != nil {
 				// The READ itself then lowers the size, unless something overlaps it.
 				handler.logger.Debug("cannot lower the kernel's size", "inode", file.inode, "size", end, "error", err)

@@ -53,7 +53,7 @@ func TestLoweringYieldsToAnAllocation(t *testing.T) {
 func TestRaiseWaitsForAPaddedReaderThatGetsNoProcessor(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		scheduleTime, padded := fixture.starveThreads(), fixture.useNode(testInode)
-		padded.content.AddPaddedReader(1, notificationGracePeriod)
+		padded.content.AddPaddedReader(1)
 		fixture.sizes.beginRaise(testInode, padded, 100, false)
 		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replyProcessingTimeout))
 		require.Empty(t, padded.content.GetPaddedReaders())
@@ -121,4 +121,20 @@ func TestReadFailsIfItsReplyWouldWakeAnAppenderThatRaisesTheSize(t *testing.T) {
 			require.Equal(t, test.expected, err, name)
 		})
 	}
+}
+
+func TestRaiseWaitsForAPaddedReaderAfterALongStall(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		scheduleTime, padded := time.Now().Add(10*notificationGracePeriod), fixture.useNode(testInode)
+		fixture.readScheduling = func(threadID uint32) threadinfo.SchedulingState {
+			return threadinfo.SchedulingState{IsRunnable: threadID == 1 && time.Now().Before(scheduleTime)}
+		}
+		for threadID := range uint32(3) {
+			fixture.sizes.addPaddedReader(padded, threadID+1)
+			time.Sleep(2 * notificationGracePeriod)
+		}
+		require.Len(t, padded.content.GetPaddedReaders(), 2, "thread 2 has slept")
+		fixture.sizes.beginRaise(testInode, padded, 100, false)
+		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replyProcessingTimeout))
+	})
 }

@@ -32,26 +32,27 @@ const (
 	scanDelay = 500 * time.Millisecond
 )
 
-// These end a wait for a kernel lock that may be part of a deadlock; see the lock order in doc.go. None ends a wait for a lease of
-// cluster version 5, or for the outcome of a rename. The guarantee of that wait is then given up; see docs/reference/kernel-limits.md.
+// These end a wait for a kernel lock that may be part of a deadlock; see the lock order in doc.go. None acknowledges a recall
+// or lets a known path walk pass a [walkBarrier]. Each comment says what follows the timeout.
 const (
 	// directoryLockTimeout bounds the wait for the lock of a directory. Its holder may wait for the lookup.
+	// The lock then counts as held. At a barrier, the caller's state in /proc decides whether it goes on waiting.
 	directoryLockTimeout = 100 * time.Millisecond
-	// maxWatchTime bounds the wait of a watch for the kernel's pages and size, whose locks a request that waits for the writer can hold.
-	// It also bounds the attempts at a node of cluster version 4, and the delay of a daemon's first reply.
+	// maxWatchTime bounds the wait of a fill for a drop that it may block, and that of an open or a lock for the confirmation of a raise,
+	// without which an ambiguous ftruncate fails. It also bounds the attempts at a node of cluster version 4, and the delay of a daemon's first reply.
 	maxWatchTime = time.Second
-	// maxWalkBarrierTime bounds each walk of the supervisor for a [walkBarrier]. A waiter of the barrier may hold its locks.
+	// maxWalkBarrierTime is how long a walk of the supervisor delays other walks, and the callers at a barrier that may hold its locks.
 	maxWalkBarrierTime = time.Second
-	// maxEntryMoveTime bounds the wait of a repeated path walk in retryAfterMove. The correction can wait for a stopped shard.
+	// maxEntryMoveTime bounds the wait of a repeated path walk in retryAfterMove. The correction can wait for a stopped shard. The rename then fails.
 	maxEntryMoveTime = 10 * time.Second
 	// maxLinkCountReloadTime bounds the wait of a link for reloadLinkCount. The holder of the inode's lock may wait for the link's directory.
+	// The link can then fail.
 	maxLinkCountReloadTime = time.Second
 	// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during an allocation,
-	// and during a write through the page cache that extends the file. Either can wait for the fill.
-	// A read then fails with EINTR, but a page fault gets the padding.
+	// and during a write through the page cache that extends the file. Either can wait for the fill, which then fails with EINTR.
 	maxLoweringTime = time.Second
 	// maxReadWaitTime bounds the wait of a drop, because a read may wait for the mount that waits for the drop.
-	// An unanswered read then fails. An answered one is taken for finished, but only if its kernel stack is unreadable.
+	// An unanswered read then fails. After an answered one whose kernel stack is unreadable, msync fails; see abandonRead.
 	maxReadWaitTime = time.Second
 )
 

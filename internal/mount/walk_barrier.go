@@ -19,14 +19,15 @@ type walkBarrier struct {
 	subdirectories []client.Inode
 	// threadID, if not 0, is the only thread that waits. It is repeating a path walk, and so holds no lock; see retryAfterMove.
 	threadID uint32
-	released chan struct{}
+	// checked is closed when the supervisor's walks have ended or wait for a kernel lock, and released when they have ended.
+	checked, released chan struct{}
 }
 
 // addBarrier returns a barrier that takes effect once the attributes of parent are revoked.
 func (cache *attributeCache) addBarrier(parent client.Inode, threadID uint32) *walkBarrier {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	barrier := &walkBarrier{parent: parent, threadID: threadID, released: make(chan struct{})}
+	barrier := &walkBarrier{parent: parent, threadID: threadID, checked: make(chan struct{}), released: make(chan struct{})}
 	cache.barriers[parent] = append(cache.barriers[parent], barrier)
 	return barrier
 }
@@ -56,7 +57,7 @@ func (handler *handler) waitForBarriers(identity client.Inode, threadID uint32) 
 	}
 	for _, barrier := range barriers {
 		if barrier.threadID == threadID && threadID != 0 {
-			handler.waitForRelease(barrier)
+			handler.waitForClose(barrier.released)
 			handler.reply.fetchTime = time.Now()
 		}
 	}
@@ -66,20 +67,26 @@ func (handler *handler) waitForBarriers(identity client.Inode, threadID uint32) 
 	handler.directoryWatcher.recordWaiter(identity)
 	deadline := time.Now().Add(directoryLockTimeout)
 	isOutstanding := func(barrier *walkBarrier) bool { return !wait.UntilClosed(barrier.released, time.Until(deadline)) }
-	// may_create and may_delete check the permissions under the directory's lock. The recall's notification and the supervisor's
-	// lookup need that lock, so the wait goes on only if the caller is known not to hold it.
-	if slices.ContainsFunc(barriers, isOutstanding) && handler.excludesRenames(identity) {
+	if slices.ContainsFunc(barriers, isOutstanding) {
+		// may_create and may_delete check the permissions under the directory's lock, which the recall's notification
+		// and the supervisor's lookup need. A caller without that lock may still hold another one of the supervisor's walk.
+		holdsNoLock := handler.caller.IsInPathWalk(handler.ctx)
+		mayWait := holdsNoLock || handler.excludesRenames(identity)
 		for _, barrier := range barriers {
-			handler.waitForRelease(barrier)
+			if holdsNoLock {
+				handler.waitForClose(barrier.released)
+			} else if mayWait {
+				handler.waitForClose(barrier.checked)
+			}
 		}
 	}
 	handler.reply.fetchTime = time.Now()
 }
 
-// waitForRelease ends early only if the caller is killed.
-func (handler *handler) waitForRelease(barrier *walkBarrier) {
+// waitForClose ends early only if the caller is killed.
+func (handler *handler) waitForClose(channel <-chan struct{}) {
 	select {
-	case <-barrier.released:
+	case <-channel:
 	case <-handler.ctx.Done():
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/process/wait"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // The kernel sends no request for a cached page, or for sendfile, a page fault or an asynchronous read beyond its size.
@@ -23,8 +22,7 @@ const pinDelay = time.Second
 
 // Invalidate implements [client.CacheObserver].
 func (observer observer) Invalidate(invalidation client.Invalidation) {
-	// The lease is not renewed while the acknowledgement is outstanding, so it has ended by this timeout, and no writer waits.
-	ctx, cancel := context.WithTimeout(context.Background(), volume.LeaseTerm)
+	ctx, cancel := newRecallContext()
 	defer cancel()
 	invalidation.Listings = slices.Concat(invalidation.Listings, observer.directoryWatcher.handleRecall(&invalidation))
 	observer.kernelCache.Invalidate(invalidation)
@@ -68,7 +66,7 @@ func (handler *handler) waitForFirstWatch(inode client.Inode) {
 // startWatch precedes a fill, whose file a previous daemon may have opened.
 func (handler *handler) startWatch(inode client.Inode) {
 	if !handler.cache.pages.isWatchStarted(inode) {
-		handler.watchFile(handler.ctx, inode)
+		handler.runWatch(handler.ctx, inode, true)
 	}
 }
 
@@ -88,16 +86,22 @@ func (fileSystem *fileSystem) startCreatorWatch(handle *client.Handle, inode cli
 
 // watchFile returns when inode is watched or has no reader, or when ctx, the session or the inode has ended.
 func (fileSystem *fileSystem) watchFile(ctx context.Context, inode client.Inode) {
+	fileSystem.runWatch(ctx, inode, false)
+}
+
+// runWatch is watchFile. A caller that holdsPageLocks may block the drop of older pages, so it waits for that only for maxWatchTime.
+// It acknowledges nothing, and its own pages get current data.
+func (fileSystem *fileSystem) runWatch(ctx context.Context, inode client.Inode, holdsPageLocks bool) {
 	startTime := time.Now()
 	// A change that was about to apply may have ended the lease.
 	for backoff := (wait.Backoff{Min: time.Millisecond, Max: replyProcessingTimeout}); ctx.Err() == nil; _ = wait.Sleep(ctx, backoff.Next()) {
-		if isFinished, err := fileSystem.attemptWatch(ctx, inode, startTime); isFinished || err != nil {
+		if isFinished, err := fileSystem.attemptWatch(ctx, inode, startTime, holdsPageLocks); isFinished || err != nil {
 			return
 		}
 	}
 }
 
-func (fileSystem *fileSystem) attemptWatch(ctx context.Context, inode client.Inode, startTime time.Time) (isFinished bool, _ error) {
+func (fileSystem *fileSystem) attemptWatch(ctx context.Context, inode client.Inode, startTime time.Time, holdsPageLocks bool) (isFinished bool, _ error) {
 	cache, request := fileSystem.cache, &reply{}
 	cache.beginReply(request, 0, time.Now())
 	node := cache.pages.beginWatch(inode)
@@ -118,7 +122,12 @@ func (fileSystem *fileSystem) attemptWatch(ctx context.Context, inode client.Ino
 		}
 		cache.sizes.raiseSize(inode, watched.Size, request.fetchTime, false)
 	}()
-	cache.pages.waitForRecalledPages(pageDrop{inode, node, refreshed}, time.Now().Add(maxWatchTime))
+	if holdsPageLocks {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxWatchTime)
+		defer cancel()
+	}
+	cache.pages.waitForRecalledPages(ctx, pageDrop{inode, node, refreshed})
 	cache.attributes.replaceOwner(inode, watched.UID, watched.GID)
 	// A node of cluster version 4 grants no lease while this mount's own writes overlap, and those do not wait for the acknowledgement.
 	return watched.IsLeased || pin == nil && time.Since(startTime) > maxWatchTime, nil

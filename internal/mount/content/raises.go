@@ -15,7 +15,7 @@ type Raise struct {
 // PaddedReader is the caller of a short fill. It keeps the page through a drop, and reads the size only when it next runs.
 type PaddedReader struct {
 	ThreadID uint32
-	Deadline time.Time
+	FillTime time.Time
 }
 
 // MayBeBelow reports whether an open file may stop before size.
@@ -79,13 +79,13 @@ func (inode *Inode) EndPaddingDrop(raise Raise) {
 }
 
 // AddPaddedReader precedes the end of a fill's lowering, when the raises that waited for it compete with its caller for a processor.
-// They wait for that caller for up to timeout.
-func (inode *Inode) AddPaddedReader(threadID uint32, timeout time.Duration) {
+// It replaces the previous record of threadID.
+func (inode *Inode) AddPaddedReader(threadID uint32) {
 	inode.mu.Lock()
 	defer inode.mu.Unlock()
-	now := inode.now()
-	readers := append(slices.Clone(inode.size.paddedReaders), PaddedReader{threadID, now.Add(timeout)})
-	inode.size.paddedReaders = slices.DeleteFunc(readers, func(reader PaddedReader) bool { return now.After(reader.Deadline) })
+	readers := slices.DeleteFunc(slices.Clone(inode.size.paddedReaders), func(reader PaddedReader) bool { return reader.ThreadID == threadID })
+	readers = append(readers, PaddedReader{threadID, inode.now()})
+	inode.size.paddedReaders = readers
 }
 
 // GetPaddedReaders returns the readers for which a raise must wait, after its drop has woken them. The result must not be modified.

@@ -1,6 +1,12 @@
 package threadinfo
 
-import "golang.org/x/sys/unix"
+import (
+	"context"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Caller is the thread that waits for one request. It reads each part of the thread's state at its first use, and at most once.
 // Only a thread itself changes its credentials and its call, so both stay current until the reply.
@@ -51,6 +57,15 @@ func (caller *Caller) PeekSystemCall() (call SystemCall, isRunning bool) {
 
 // ReadStack is the function [ReadStack] for the thread.
 func (caller *Caller) ReadStack() string { return readCallerFile(caller.ThreadID, stackFile) }
+
+// IsInPathWalk reports whether the thread's GETATTR is known to be from a path walk, which holds no lock. It waits until the thread sleeps.
+func (caller *Caller) IsInPathWalk(ctx context.Context) bool {
+	call, isRunning := caller.PeekSystemCall()
+	for ; isRunning && ctx.Err() == nil; call, isRunning = caller.PeekSystemCall() {
+		time.Sleep(time.Millisecond)
+	}
+	return !isRunning && (strings.Contains(caller.ReadStack(), " link_path_walk") || call.isReadOnlyWalk())
+}
 
 // GetUserMap returns the mapping from the daemon's user IDs to those of the thread.
 func (caller *Caller) GetUserMap() IDMap {

@@ -18,3 +18,10 @@ var statCalls = map[string][]int{
 func (call SystemCall) MayBeStat() bool {
 	return !call.IsKnown || call.Number == unix.SYS_FSTAT || call.Number == unix.SYS_STATX || slices.Contains(statCalls[runtime.GOARCH], call.Number)
 }
+
+// isReadOnlyWalk reports whether the call is known to be a native one that takes a path and changes nothing.
+func (call SystemCall) isReadOnlyWalk() bool {
+	const changeFlags = unix.O_ACCMODE | unix.O_CREAT | unix.O_TRUNC
+	return call.IsKnown && (call.Number == unix.SYS_OPENAT && call.Arguments[2]&changeFlags == 0 ||
+		slices.Contains([]int{unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT2}, call.Number))
+}
