@@ -31,7 +31,7 @@ func (watcher *directoryWatcher) correctPosition(ctx context.Context, directory 
 		return err
 	}
 	position, root := fileSystem.tree.GetName(directory), client.Inode(fileSystem.cache.root.Load())
-	if !isDisplaced && position.Directory == attributes.Parent && fileSystem.tree.GetPath(directory, root) != "" {
+	if _, isCertain := fileSystem.tree.DescribePath(directory, root); isCertain && !isDisplaced && position.Directory == attributes.Parent {
 		if isCurrent, err := fileSystem.resolvesTo(ctx, position, directory); isCurrent || err != nil {
 			return err
 		}

@@ -16,8 +16,13 @@ import (
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
-// maxWatchRetryDelay bounds the time between attempts to watch or move one directory.
-const maxWatchRetryDelay = 10 * time.Second
+const (
+	// maxWatchRetryDelay bounds the time between attempts to watch or move one directory.
+	maxWatchRetryDelay = 10 * time.Second
+	// A shard's time for a request grows with the depth of its inode, and a directory in use brings all its ancestors.
+	// So at most maxDeepWatchCount attempts run below maxShallowDepth, and no other request queues behind more than those.
+	maxShallowDepth, maxDeepWatchCount = 64, 8
+)
 
 // directoryWatcher makes the kernel follow other mounts' renames of the directories that are in use: working directories, open
 // directories and their ancestors. getcwd and ".." send no request, and no notification moves an entry, so the supervisor looks up
@@ -34,6 +39,8 @@ type directoryWatcher struct {
 	link *supervisor.Link
 	// walkSlot is full during a walk. Two moves between parents would fail on each other's rename lock.
 	walkSlot chan struct{}
+	// deepWatchSlots has a value for each attempt below maxShallowDepth.
+	deepWatchSlots chan struct{}
 	// walks has the paths of the walks in progress as keys of type *[]pathComponent. One that has timed out outlasts walkSlot.
 	walks sync.Map
 	// scheduleChanged holds at most one value.
@@ -56,6 +63,7 @@ func newDirectoryWatcher(fileSystem *fileSystem) *directoryWatcher {
 	return &directoryWatcher{
 		fileSystem:      fileSystem,
 		walkSlot:        make(chan struct{}, 1),
+		deepWatchSlots:  make(chan struct{}, maxDeepWatchCount),
 		scheduleChanged: make(chan struct{}, 1),
 		watches:         make(map[client.Inode]context.CancelFunc),
 		barriers:        make(map[client.Inode]*walkBarrier),
@@ -247,13 +255,8 @@ func (watcher *directoryWatcher) resolveBarrier(ctx context.Context, barrier *wa
 // watchDirectory returns when directory has a lease and its current position, or when ctx ends.
 func (watcher *directoryWatcher) watchDirectory(ctx context.Context, directory client.Inode, isDisplaced bool) {
 	for backoff := (wait.Backoff{Min: directoryLockTimeout, Max: maxWatchRetryDelay}); ctx.Err() == nil; {
-		// The lease comes first, so that it is recalled for every rename that the check misses.
-		content, pin, err := watcher.fileSystem.inodes.PinContent(ctx, directory)
-		if err == nil {
-			context.AfterFunc(ctx, pin.Release)
-			err = watcher.correctPosition(ctx, directory, isDisplaced, false)
-		}
-		if isDisplaced = isDisplaced && err != nil; errors.Is(err, syscall.ESTALE) || err == nil && content.IsLeased {
+		isLeased, err := watcher.attemptWatch(ctx, directory, isDisplaced)
+		if isDisplaced = isDisplaced && err != nil; errors.Is(err, syscall.ESTALE) || err == nil && isLeased {
 			return
 		}
 		if wait.Sleep(ctx, backoff.Next()) == nil {
@@ -264,6 +267,25 @@ func (watcher *directoryWatcher) watchDirectory(ctx context.Context, directory c
 	if isDisplaced {
 		watcher.markDisplaced(directory)
 	}
+}
+
+func (watcher *directoryWatcher) attemptWatch(ctx context.Context, directory client.Inode, isDisplaced bool) (isLeased bool, _ error) {
+	fileSystem := watcher.fileSystem
+	if depth, _ := fileSystem.tree.DescribePath(directory, client.Inode(fileSystem.cache.root.Load())); depth > maxShallowDepth {
+		select {
+		case watcher.deepWatchSlots <- struct{}{}:
+			defer func() { <-watcher.deepWatchSlots }()
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+	// The lease comes first, so that it is recalled for every rename that the check misses.
+	content, pin, err := fileSystem.inodes.PinContent(ctx, directory)
+	if err != nil {
+		return false, err
+	}
+	context.AfterFunc(ctx, pin.Release)
+	return content.IsLeased, watcher.correctPosition(ctx, directory, isDisplaced, false)
 }
 
 // listUsedDirectories returns the working directories and open directories below the root, with their ancestors in the kernel.

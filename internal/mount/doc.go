@@ -32,7 +32,7 @@
 // A request can then hold these while it waits for the cluster or the supervisor:
 //
 //  5. openDirectory.mu, lockRefreshes.mu, node.sizeCheck, mappingLease.sizeCheck, node.reloads and directoryWatcher.walkSlot.
-//     None is taken under another.
+//     None is taken under another. Only a watch, for which nothing waits, holds one of directoryWatcher.deepWatchSlots before them.
 //  6. node.resizes, and mappingState.writeBacks followed by mappingState.writes.
 //
 // The rest guard memory:

@@ -62,12 +62,15 @@ func (replica *Replica) isReturningRoot(root volume.InodeID) bool {
 
 // findReturningKeys returns the keys that a client may cache and on which the current return ends the region's hold.
 func (replica *Replica) findReturningKeys() (subleased, recalled []volume.Key) {
+	chains := replica.state.NewChainCondenser(replica.store, replica.isReturningRoot, func(root volume.InodeID) bool {
+		return replica.hasOwnLease(volume.SubtreeKey(root)) && !replica.retention.returning[volume.SubtreeKey(root)]
+	})
 	isMatch := func(key volume.Key) bool {
-		chain, _ := replica.state.GetChain(replica.store, key.Inode)
+		chain, _ := chains.GetChain(key.Inode)
 		return replica.isReturning(key, chain)
 	}
 	subleased = replica.subleases.FindKeys(func(scope volume.InodeID) bool {
-		chain, _ := replica.state.GetChain(replica.store, scope)
+		chain, _ := chains.GetChain(scope)
 		return slices.ContainsFunc(chain, replica.isReturningRoot)
 	}, lease.KeySearch{IsMatch: isMatch, HasOwnLease: replica.hasOwnLease, MayMatchOwnLease: func(volume.InodeID) bool { return false }})
 	// A root's own attributes are in the scope of its parent.

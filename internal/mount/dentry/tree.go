@@ -34,6 +34,8 @@ type Tree struct {
 	mutationCounts map[client.Inode]int
 	// attempts holds, by thread, a move that is not known to have succeeded. All threads outside the PID namespace are 0.
 	attempts map[uint32]moveAttempt
+	// pathVersion increases with each change that can affect the path of another directory.
+	pathVersion uint64
 	// The other fields only predict whether a move succeeds.
 
 	// renameCount counts the requests in progress that hold the kernel's rename lock.
@@ -58,6 +60,7 @@ type Position struct {
 	isMoving bool
 	// moverID is the thread of that move.
 	moverID uint32
+	path    pathSummary
 	// Forgotten is closed when the position is removed.
 	Forgotten chan struct{}
 }
@@ -90,6 +93,7 @@ func (tree *Tree) setNameLocked(directory client.Inode, known *Position, name cl
 	if known.Name == name {
 		return
 	}
+	tree.invalidatePathsLocked(directory, known)
 	if known.Name != (client.Name{}) {
 		known.changeCount++
 		if tree.childCounts[known.Name.Directory]--; tree.childCounts[known.Name.Directory] == 0 {
@@ -147,7 +151,7 @@ func (tree *Tree) InvalidatePositions(name client.Name, expected client.Inode) {
 	defer tree.mu.Unlock()
 	for _, directory := range tree.byName[name] {
 		if known, isKnown := tree.positions.Peek(directory); isKnown && directory != expected {
-			known.isUncertain = true
+			tree.setUncertainLocked(directory, known, true)
 		}
 	}
 }
@@ -208,7 +212,9 @@ func (tree *Tree) AddUncertainPosition(directory client.Inode) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if !tree.positions.Contains(directory) {
-		tree.positions.Add(directory, &Position{lookupCount: 1, isUncertain: true, Forgotten: make(chan struct{})})
+		known := &Position{lookupCount: 1, Forgotten: make(chan struct{})}
+		tree.positions.Add(directory, known)
+		tree.setUncertainLocked(directory, known, true)
 	}
 }
 
@@ -261,14 +267,14 @@ func (tree *Tree) GroupByParent(names []client.Name, inodes []client.Inode, isSe
 	return byParent
 }
 
-// GetPath returns the kernel's path from root to directory, or "" if that is uncertain.
+// GetPath returns the kernel's path from root to directory, or "" if that is uncertain or too deep for a system call.
 func (tree *Tree) GetPath(directory, root client.Inode) string {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
-	ancestry, isKnown := tree.getAncestryLocked(directory, root)
-	if !isKnown {
+	if summary := tree.summarizePathLocked(directory, root); !summary.isCertain || summary.depth > maxPathDepth {
 		return ""
 	}
+	ancestry, _ := tree.getAncestryLocked(directory, root)
 	components := []string{"."}
 	for _, name := range slices.Backward(ancestry) {
 		components = append(components, name.Name)

@@ -105,7 +105,8 @@ func (tree *Tree) tryBeginMove(request MoveRequest, now time.Time) (isBegun, may
 		return false, false
 	}
 	tree.setNameLocked(directory, known, name)
-	known.isMoving, known.isUncertain, known.moverID = true, true, request.ThreadID
+	tree.setUncertainLocked(directory, known, true)
+	known.isMoving, known.moverID = true, request.ThreadID
 	known.countReply()
 	tree.attempts[request.ThreadID] = moveAttempt{directory, now}
 	return true, false
@@ -176,7 +177,8 @@ func (tree *Tree) ConfirmMove(directory client.Inode, name client.Name) {
 	tree.mu.Lock()
 	defer tree.mu.Unlock()
 	if known, isKnown := tree.positions.Get(directory); isKnown && known.isMoving && known.Name == name {
-		known.isMoving, known.isUncertain = false, false
+		tree.setUncertainLocked(directory, known, false)
+		known.isMoving = false
 		maps.DeleteFunc(tree.attempts, func(_ uint32, attempt moveAttempt) bool { return attempt.directory == directory })
 		tree.shared.SetParentHint(uint64(directory), uint64(name.Directory))
 	}

@@ -44,3 +44,35 @@ func TestChainsFollowAMoveAndEarlierOnesKeepTheirContent(t *testing.T) {
 		require.Equal(t, path[depth-1-level:], chain)
 	}
 }
+
+func TestCondensedChainsKeepOwnersAndMatchesAndVisitEachDirectoryOnce(t *testing.T) {
+	const depth, firstInode = 1000, 1000
+	f, path := newFixture(t), shardstate.Chain{volume.RootInode}
+	for inode := uint64(firstInode); inode < firstInode+depth; inode++ {
+		step := &metapb.EntryStep{Directory: uint64(path[len(path)-1]), Name: []byte("a"), Inode: inode, Type: syscall.S_IFDIR}
+		require.Zero(t, f.apply(f.newTransaction(&metapb.Attributes{Inode: inode, Mode: syscall.S_IFDIR}, step)).Operation.Namespace.Errno)
+		path = append(path, volume.InodeID(inode))
+	}
+	for level := 100; level < depth; level += 300 {
+		f.state.Records.Set(f.store, path[level], &metapb.OwnershipRecord{AssignedRegion: uint32(level / 300)})
+	}
+	isFrequent, callCount := func(inode volume.InodeID) bool { return inode%7 == 0 }, 0
+	isRare := func(inode volume.InodeID) bool {
+		callCount++
+		return inode == path[depth/2]
+	}
+	condenser := f.state.NewChainCondenser(f.store, isRare, isFrequent)
+	for _, inode := range slices.Backward(append(path, firstInode+depth)) {
+		full, isPresent := f.state.GetChain(f.store, inode)
+		condensed, isFound := condenser.GetChain(inode)
+		require.Equal(t, isPresent, isFound)
+		require.LessOrEqual(t, len(condensed), 5)
+		require.Equal(t, full[:min(len(full), 2)], condensed[:min(len(condensed), 2)])
+		expectedRoot, _ := f.state.Records.Find(full)
+		actualRoot, _ := f.state.Records.Find(condensed)
+		require.Equal(t, expectedRoot, actualRoot)
+		require.Equal(t, slices.Contains(full, path[depth/2]), slices.Contains(condensed, path[depth/2]))
+		require.Equal(t, slices.ContainsFunc(full, isFrequent), slices.ContainsFunc(condensed, isFrequent))
+	}
+	require.Less(t, callCount, 3*depth)
+}
