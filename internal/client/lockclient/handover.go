@@ -1,16 +1,17 @@
 package lockclient
 
-// startHandoverLocked commits the changes that were buffered before the table's last release, in all files, and then
+// startHandoverLocked commits the changes that were buffered before table.commitCutoff, in all files, and then
 // sends the deferred downgrades. Later changes are not awaited, so a continuous writer cannot delay the handover.
 //
 // An unlock commits those changes itself, and reports their loss. This covers the releases that no caller waits for.
+// It must not cover the changes that other processes made during the unlock, or each handover on a busy mount would take two commits.
 func (manager *Manager) startHandoverLocked(table *table) {
 	count := len(table.log.deferredDowngrades)
 	if count == 0 || table.log.isCommitting {
 		return
 	}
 	table.log.isCommitting = true
-	session, cutoff := manager.mu.session, table.lastUseTime
+	session, cutoff := manager.mu.session, table.commitCutoff
 	go func() {
 		manager.config.CommitChanges(cutoff)
 		manager.mu.Lock()

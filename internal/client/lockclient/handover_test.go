@@ -77,3 +77,16 @@ func TestRangeUnlockedDuringACommitWaitsForTheNext(t *testing.T) {
 		require.NoError(t, <-secondGranted)
 	})
 }
+
+func TestHandoverAfterAnUnlockWaitsForNoLaterChange(t *testing.T) {
+	runWithSlowCommits(t, func(t *testing.T, holder, other *fakeSession, cutoffs <-chan time.Time) {
+		require.NoError(t, holder.lock(t.Context(), 1, exclusive))
+		granted := startLock(t.Context(), other, 1, exclusive)
+		unlockTime := time.Now()
+		// The unlock waits for its own commit.
+		time.Sleep(5 * time.Second)
+		require.NoError(t, holder.manager.Release(testTarget, 1, 0, lockrange.MaxOffset))
+		require.False(t, (<-cutoffs).After(unlockTime))
+		require.NoError(t, <-granted)
+	})
+}

@@ -44,6 +44,8 @@ type table struct {
 	needsLease, isLeaseRequested bool
 	// lastUseTime is the time of the last local grant or release.
 	lastUseTime time.Time
+	// commitCutoff is lastUseTime without the releases whose caller has committed the earlier changes. A handover commits those up to it.
+	commitCutoff time.Time
 	// timer is set while a check is scheduled.
 	timer *time.Timer
 }
@@ -241,7 +243,7 @@ func (table *table) grantRequests(now time.Time, isEligible func(*request) bool)
 		if request.isInterrupted() || !isEligible(request) || table.isBlockedLocally(index, now) {
 			continue
 		}
-		table.lastUseTime = now
+		table.lastUseTime, table.commitCutoff = now, now
 		table.finishRequest(request, Conflict{}, nil)
 		index--
 		if request.isTest {
