@@ -28,7 +28,7 @@ func (client *Client) RemoveAll(ctx context.Context, name string) error {
 		if !entry.IsDirectory() {
 			return client.inodes.Unlink(ctx, found.directory, found.name)
 		}
-		return client.removeTree(ctx, nil, found.directory, DirectoryEntry{found.name, entry.Inode, syscall.S_IFDIR})
+		return client.removeTree(txn.WithAncestryChecks(ctx), nil, found.directory, DirectoryEntry{found.name, entry.Inode, syscall.S_IFDIR})
 	}))
 }
 

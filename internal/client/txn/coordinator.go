@@ -118,7 +118,7 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 		var outcome outcome
 		if err == nil {
 			state.commitBeforeRemovals(attempt.transaction)
-			attempt.transaction.PathChecks = GetPath(ctx).listChecks()
+			attempt.transaction.PathChecks = c.listPathChecks(ctx)
 			view.addCaller(attempt.transaction, GetCaller(ctx))
 			outcome, err = state.execute(ctx, view, attempt.transaction)
 		}

@@ -31,7 +31,39 @@ func (path *Path) listChecks() (checks []*metapb.PathCheck) {
 	return checks
 }
 
-type pathKey struct{}
+// namedLevelCount is the number of entries at the start of a path that WithAncestryChecks leaves as they are.
+const namedLevelCount = 64
+
+type (
+	pathKey          struct{}
+	ancestryCheckKey struct{}
+)
+
+// WithAncestryChecks returns a context for the removal of a tree. Below namedLevelCount, its paths only require that each directory
+// is still inside the tree, under any name. So their size does not grow with the depth.
+func WithAncestryChecks(ctx context.Context) context.Context {
+	return context.WithValue(ctx, ancestryCheckKey{}, true)
+}
+
+// listPathChecks returns the checks of the path of ctx, from its end.
+func (c *Coordinator) listPathChecks(ctx context.Context) []*metapb.PathCheck {
+	checks := GetPath(ctx).listChecks()
+	if len(checks) <= namedLevelCount || ctx.Value(ancestryCheckKey{}) == nil || !c.backend.GetClusterVersion().HasAncestryChecks() {
+		return checks
+	}
+	var merged []*metapb.PathCheck
+	for _, check := range checks[:len(checks)-namedLevelCount] {
+		switch last := len(merged) - 1; {
+		case volume.InodeID(check.Directory).Shard() != volume.InodeID(check.Inode).Shard():
+			merged = append(merged, check)
+		case last >= 0 && merged[last].Name == nil && merged[last].Directory == check.Inode:
+			merged[last].Directory = check.Directory
+		default:
+			merged = append(merged, &metapb.PathCheck{Directory: check.Directory, Inode: check.Inode})
+		}
+	}
+	return append(merged, checks[len(checks)-namedLevelCount:]...)
+}
 
 // WithPath returns a context whose operations fail with ENOENT unless every entry of path holds when they commit.
 func WithPath(ctx context.Context, path *Path) context.Context {
@@ -49,7 +81,7 @@ type SendFunc func(guard *metapb.Transaction) (*metapb.NamespaceResult, error)
 
 // RunGuarded executes a batch in the shard of inode, under the path and the caller of ctx.
 func (c *Coordinator) RunGuarded(ctx context.Context, inode volume.InodeID, send SendFunc) (*metapb.NamespaceResult, error) {
-	checks, caller := GetPath(ctx).listChecks(), GetCaller(ctx)
+	checks, caller := c.listPathChecks(ctx), GetCaller(ctx)
 	if checks == nil && caller == nil {
 		return send(nil)
 	}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/client/txn"
 )
 
 var (
@@ -19,7 +20,7 @@ var (
 
 // Remove removes paths of a volume, as rm does.
 func Remove(ctx context.Context, paths []string, options Options, progress *Progress) error {
-	return runCommand(ctx, commandRemove, options, progress, func(ctx context.Context, t *transfer) error {
+	return runCommand(txn.WithAncestryChecks(ctx), commandRemove, options, progress, func(ctx context.Context, t *transfer) error {
 		operands, err := t.resolveOperands(ctx, paths, accessRemove)
 		if err != nil {
 			return err

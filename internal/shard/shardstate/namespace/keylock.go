@@ -16,6 +16,7 @@ import (
 //	mkdir, rmdir          also the new or removed directory's listing, exclusive
 //	directory move        also its subtree, exclusive
 //	parent check          subtree shared
+//	ancestry check        getAncestryKey shared
 type claim struct {
 	key      volume.Key
 	isShared bool

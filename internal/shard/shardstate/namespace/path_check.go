@@ -18,6 +18,12 @@ func (s *stage) checkPath() syscall.Errno {
 		if !s.isLocal(directory) || s.isResolving {
 			continue
 		}
+		if isAncestryCheck(check) {
+			if errno := s.checkAncestry(directory, volume.InodeID(check.Inode)); errno != 0 {
+				return errno
+			}
+			continue
+		}
 		if errno := s.addClaims(claim{key: volume.NameKey(directory, name), isShared: true}); errno != 0 {
 			return errno
 		}
@@ -31,12 +37,13 @@ func (s *stage) checkPath() syscall.Errno {
 	return 0
 }
 
-func checkPathFormat(checks []*metapb.PathCheck) syscall.Errno {
+func checkPathFormat(checks []*metapb.PathCheck, version volume.ClusterVersion) syscall.Errno {
 	if len(checks) > posix.MaxDirectoryDepth {
 		return syscall.ELOOP
 	}
 	for _, check := range checks {
-		if check.GetDirectory() == 0 || check.GetInode() == 0 || posix.CheckName(check.GetName()) != 0 {
+		hasValidName := posix.CheckName(check.GetName()) == 0 || isAncestryCheck(check) && version.HasAncestryChecks()
+		if check.GetDirectory() == 0 || check.GetInode() == 0 || !hasValidName {
 			return syscall.EINVAL
 		}
 	}

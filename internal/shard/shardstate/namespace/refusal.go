@@ -38,7 +38,7 @@ func ListRefusalKeys(store kv.Reader, shard volume.ShardID, operation *metapb.Na
 			}
 		}
 		for _, check := range transaction.GetPathChecks() {
-			if addInode(check.GetDirectory()); isLocal(check.GetDirectory()) {
+			if addInode(check.GetDirectory()); isLocal(check.GetDirectory()) && !isAncestryCheck(check) {
 				keys = append(keys, volume.NameKey(volume.InodeID(check.Directory), string(check.Name)))
 			}
 		}

@@ -23,6 +23,8 @@ type stage struct {
 	isResolving bool
 
 	claims []claim
+	// ancestryDepth counts the levels that checkAncestry has visited.
+	ancestryDepth int
 	// steps are the transaction's entry steps, with the local ones expecting what their names hold.
 	steps []*metapb.EntryStep
 	// entries are the present entries of the local steps, by position in steps.
@@ -277,7 +279,10 @@ func (s *stage) changeDirectoryLinkCount(record *inodeRecord, change posix.LinkC
 		}
 		return errno
 	case change.IsMove():
-		return s.addClaims(newExclusiveClaim(volume.SubtreeKey(change.Inode)))
+		if errno := s.addClaims(newExclusiveClaim(volume.SubtreeKey(change.Inode))); errno != 0 {
+			return errno
+		}
+		return s.checkAncestryClaims(change.From)
 	}
 	return 0
 }

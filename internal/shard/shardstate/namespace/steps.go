@@ -11,12 +11,13 @@ import (
 )
 
 // checkTransactionFormat checks what does not depend on the state, so all participants agree on it.
-func checkTransactionFormat(transaction *metapb.Transaction) syscall.Errno {
+// A client uses the rules of a version only once every shard has it.
+func checkTransactionFormat(transaction *metapb.Transaction, version volume.ClusterVersion) syscall.Errno {
 	steps := transaction.Entries
 	if (len(steps) == 0) == (transaction.GuardedInode == 0) || len(steps) > posix.MaxEntryStepCount || len(transaction.ParentChecks) > 2*posix.MaxDirectoryDepth {
 		return syscall.EINVAL
 	}
-	if errno := checkPathFormat(transaction.PathChecks); errno != 0 {
+	if errno := checkPathFormat(transaction.PathChecks, version); errno != 0 {
 		return errno
 	}
 	for _, step := range steps {

@@ -19,7 +19,7 @@ import (
 //   - A participant that has discarded its intent answers like one that never prepared.
 
 func (m *mutation) applyTransaction(transaction *metapb.Transaction, result *metapb.NamespaceResult) syscall.Errno {
-	if errno := checkTransactionFormat(transaction); errno != 0 {
+	if errno := checkTransactionFormat(transaction, m.Version); errno != 0 {
 		return errno
 	}
 	participants := posix.GetParticipants(transaction)
