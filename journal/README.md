@@ -143,6 +143,7 @@ Bugs:
 - [An inotify watch or a restart kept unlinked inodes](bug-watched-file-not-collected.md)
 - [Full lease tables evicted the leases of open files](bug-open-files-lose-leases.md)
 - [Waits of the mount that gave up after 1 s](bug-waits-drop-guarantees.md)
+- [A process deep in a tree stalled its mount and its shard](bug-deep-tree-stalls-mount.md)
 
 ## Locks, sessions and failover
 
@@ -181,6 +182,7 @@ Bugs:
 - [Released ranges caused ENOLCK](bug-released-ranges-enolck.md)
 - [A dead session never expired while the control leader kept changing](bug-session-outlives-leader-changes.md)
 - [A mapping slowed every unlock](bug-slow-unlock.md)
+- [A contended lock took two commits per holder](bug-handover-commits-twice.md)
 - [One stopped shard kept a mount from all healthy shards](bug-stopped-shard-blocks-session.md)
 - [An unanswered grant counted as a lost lock](bug-unanswered-lock-grant.md)
 - [A lock passed without its holder's writes, and the unlock succeeded](bug-unlock-without-writes.md)
@@ -450,7 +452,7 @@ Bugs:
 - [A read-only volume became writable after its mount was replaced](bug-csi-read-only-volume.md)
 - [A running container never gets the replacement of a dead mount](bug-csi-republish.md)
 - [An exiting supervisor deleted its successor's state file](bug-csi-state-file.md)
-- [`kivo rm -r` refuses a tree over 4,096 levels deep (open)](bug-deep-tree-removal.md)
+- [`kivo rm -r` refused a tree over 4,096 levels deep](bug-deep-tree-removal.md)
 - [A bulk command emptied a directory that had left its tree](bug-directory-moved-out.md)
 - [`kivo sync --delete` deleted its source after a daemon restart](bug-failed-probe-skips-operand-checks.md)
 - [A hard link got the content of the file that replaced its sibling](bug-hard-link-of-replaced-file.md)

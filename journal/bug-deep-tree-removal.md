@@ -1,4 +1,4 @@
-# `kivo rm -r` refuses a tree over 4,096 levels deep (open)
+# `kivo rm -r` refused a tree over 4,096 levels deep
 
 - **Found by** an independent test of the clients.
 - **Symptom.** The command failed with `ELOOP` on 4,200 nested directories, which version 2 removed. By reading, `RemoveAll` and the CSI driver's deletion failed too.
@@ -11,4 +11,10 @@
   That spared what was moved out, but 4,200 levels took from 102 s to over 150 s on a busy machine, against 65 s with version 2. One of two concurrent removals still failed.
   An independent test found that an unprivileged removal failed for good on a read-only directory, that a remainder lost the protection of an ancestor of mode 0700,
   and that 1,000 directories at level 65 took 88 s instead of 31 s. The refusal is less harmful, and `rm -r` on a mount works.
-- **Tests.** `connectors/rm_fails_on_deep_tree`, expected to fail. `connectors/rm_empties_deep_directory_moved_out` fails with the first attempt.
+- **Fix.** Below level 64, a removal states only that its directory is still inside the tree: one *ancestry check* for each run of levels in one shard. The shard walks its parent links.
+  The intent holds one claim at the top of the run, and a directory move looks for such claims on its old ancestors. Nothing is renamed, so the faults of both attempts cannot arise. It needs cluster version 5.
+- **Differences below level 64.** A directory that is renamed within the tree is still emptied, and a later `chmod` of an ancestor does not stop the removal. Both are as with `rm -r`.
+  For that reason `kivo sync` and the other bulk commands keep their whole paths, and the limit of 4,096.
+- **Cost** (reasoned). A removal still reads one row per level, so a chain takes quadratic time, but it writes no claim per level. A directory move reads two rows per ancestor while its shard has any intent.
+- **Tests.** `connectors/rm_fails_on_deep_tree`, and those of `namespace/ancestry_check_test.go`. `connectors/rm_empties_deep_directory_moved_out` fails with the first attempt,
+  and `connectors/rm_spares_deep_ancestor_moved_out` moves a directory that only an ancestry check covers.
