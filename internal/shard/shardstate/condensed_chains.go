@@ -37,7 +37,8 @@ func (state *State) NewChainCondenser(store kv.Reader, predicates ...func(volume
 
 // GetChain is [State.GetChain] for the condensed chain, which is valid until the next call.
 func (condenser *ChainCondenser) GetChain(inode volume.InodeID) (chain Chain, isFound bool) {
-	chain = append(condenser.buffer[:0], inode)
+	chain = condenser.buffer[:0]
+	chain = append(chain, inode)
 	parent, isFound := condenser.getLocalParent(inode)
 	if parent != 0 {
 		summary := condenser.summarizeChain(parent)
