@@ -28,6 +28,7 @@ type kernelNotifier interface {
 	CheckSize(target supervisor.Target, limit uint64) error
 	WaitForInodeLock(target supervisor.Target) error
 	WriteBackPages(target supervisor.Target) error
+	HasCleanPages(nodeID uint64) bool
 	SyncFile(target supervisor.Target) error
 	CloseFile(target supervisor.Target, keepsPrivateFile bool)
 	ProbeSharedLock(target supervisor.Target) error

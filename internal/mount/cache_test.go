@@ -77,6 +77,8 @@ func (kernel *fakeKernel) WriteBackPages(target supervisor.Target) error {
 	return kernel.record(true, "write back %d", target.NodeID)
 }
 
+func (*fakeKernel) HasCleanPages(uint64) bool { return false }
+
 func (*fakeKernel) CloseFile(supervisor.Target, bool) {}
 
 func (kernel *fakeKernel) SyncFile(target supervisor.Target) error {

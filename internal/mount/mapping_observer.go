@@ -29,7 +29,9 @@ func (writes *mappedWrites) record() {
 func (fileSystem *fileSystem) WriteBackMappings() time.Time {
 	var drops sync.WaitGroup
 	for _, lease := range fileSystem.cache.mappings.listMappingLeases() {
-		drops.Go(func() { fileSystem.cache.mappings.writeBackPages(lease) })
+		if cache := fileSystem.cache; !lease.pin.IsValid() || !cache.kernel.HasCleanPages(cache.getNodeID(lease.identity)) {
+			drops.Go(func() { cache.mappings.writeBackPages(lease) })
+		}
 	}
 	drops.Wait()
 	fileSystem.mappedWrites.mu.Lock()

@@ -31,6 +31,7 @@ type Link struct {
 	results map[uint64]chan syscall.Errno
 	// writeBackSockets holds the idle ones, by node ID.
 	writeBackSockets map[uint64]*writeBackSocket
+	probes           pageProbes
 }
 
 // Attach adopts the descriptors that a daemon inherits from its supervisor.

@@ -25,6 +25,8 @@ const (
 const (
 	requestWriteBack byte = iota
 	requestSync
+	// requestProbe is requestWriteBack whose result also carries the descriptor, if that is private; see [pageProbes].
+	requestProbe
 )
 
 // writeBackSocket leads to the thread that has one file open.
@@ -36,6 +38,9 @@ type writeBackSocket struct {
 // WriteBackPages writes back the dirty pages of a file, and keeps them cached. It may cause an OPEN, and leaves the file open; see CloseFile.
 // Before Linux 6.16 it does not wait for the WRITE requests.
 func (link *Link) WriteBackPages(target Target) error {
+	if link.probes.needsDescriptor(target.NodeID) {
+		return link.callWriteBack(target.NodeID, requestProbe)
+	}
 	return link.callWriteBack(target.NodeID, requestWriteBack)
 }
 
@@ -47,6 +52,9 @@ func (link *Link) SyncFile(target Target) error {
 // CloseFile returns when the supervisor has closed the descriptor of the last WriteBackPages or SyncFile.
 // With keepsPrivateFile, it closes only one that would fail an umount.
 func (link *Link) CloseFile(target Target, keepsPrivateFile bool) {
+	if !keepsPrivateFile {
+		link.probes.closeDescriptor(target.NodeID)
+	}
 	if socket := link.takeWriteBackSocket(target.NodeID, keepsPrivateFile); socket != nil {
 		closeWriteBackSocket(socket)
 	}
@@ -54,7 +62,7 @@ func (link *Link) CloseFile(target Target, keepsPrivateFile bool) {
 
 func (link *Link) callWriteBack(nodeID uint64, request byte) (err error) {
 	socket := link.takeWriteBackSocket(nodeID, false)
-	if socket != nil && sendWriteBackRequest(socket, request) != nil {
+	if socket != nil && link.sendWriteBackRequest(socket, nodeID, request) != nil {
 		// The thread may have reached writeBackIdleTimeout.
 		closeWriteBackSocket(socket)
 		socket = nil
@@ -63,7 +71,7 @@ func (link *Link) callWriteBack(nodeID uint64, request byte) (err error) {
 		if socket, err = link.openWriteBackSocket(nodeID); err != nil {
 			return err
 		}
-		err = sendWriteBackRequest(socket, request)
+		err = link.sendWriteBackRequest(socket, nodeID, request)
 	}
 	link.mu.Lock()
 	isKept := err == nil && link.writeBackSockets[nodeID] == nil && len(link.writeBackSockets) < maxIdleWriteBackCount
@@ -101,12 +109,22 @@ func (link *Link) openWriteBackSocket(nodeID uint64) (*writeBackSocket, error) {
 	return &writeBackSocket{UnixConn: socket}, nil
 }
 
-func sendWriteBackRequest(socket *writeBackSocket, request byte) error {
+func (link *Link) sendWriteBackRequest(socket *writeBackSocket, nodeID uint64, request byte) error {
 	var result [2]byte
+	control, controlSize := make([]byte, unix.CmsgSpace(binary.Size(int32(0)))), 0
 	_, err := socket.Write([]byte{request})
 	if err == nil {
 		waitForResult(socket)
-		_, err = socket.Read(result[:])
+		var size int
+		if size, controlSize, _, _, err = socket.ReadMsgUnix(result[:], control); err == nil && size < len(result) {
+			err = io.EOF
+		}
+	}
+	// A result without a descriptor only costs the next unlock a write-back.
+	if messages, _ := unix.ParseSocketControlMessage(control[:max(controlSize, 0)]); len(messages) > 0 {
+		if descriptors, _ := unix.ParseUnixRights(&messages[0]); len(descriptors) > 0 {
+			link.probes.addDescriptor(nodeID, descriptors[0])
+		}
 	}
 	if socket.isPrivate = result[1] != 0; err != nil {
 		return convertSocketError(err)
@@ -170,7 +188,11 @@ func runWriteBacks(socket, file int, privateFlag byte) error {
 			err = unix.SyncFileRange(file, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 		}
 		errno, _ := errors.AsType[syscall.Errno](err)
-		err = unix.Send(socket, []byte{byte(errno), privateFlag}, unix.MSG_NOSIGNAL)
+		var control []byte
+		if packet[0] == requestProbe && privateFlag != 0 {
+			control = unix.UnixRights(file)
+		}
+		err = unix.Sendmsg(socket, []byte{byte(errno), privateFlag}, control, nil, unix.MSG_NOSIGNAL)
 	}
 	return err
 }
