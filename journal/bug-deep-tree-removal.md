@@ -16,5 +16,6 @@
 - **Differences below level 64.** A directory that is renamed within the tree is still emptied, and a later `chmod` of an ancestor does not stop the removal. Both are as with `rm -r`.
   For that reason `kivo sync` and the other bulk commands keep their whole paths, and the limit of 4,096.
 - **Cost** (reasoned). A removal still reads one row per level, so a chain takes quadratic time, but it writes no claim per level. A directory move reads two rows per ancestor while its shard has any intent.
-- **Tests.** `connectors/rm_fails_on_deep_tree`, and those of `namespace/ancestry_check_test.go`. `connectors/rm_empties_deep_directory_moved_out` fails with the first attempt,
+- **Measured.** At load averages of several hundred, 4,200 levels took 115 s in one run, and over 150 s in another. Near the top, one level took 14 ms there.
+- **Tests.** `connectors/rm_fails_on_deep_tree`, which stops after the deepest 200 levels unless it gets `--full`, and those of `namespace/ancestry_check_test.go`. `connectors/rm_empties_deep_directory_moved_out` fails with the first attempt,
   and `connectors/rm_spares_deep_ancestor_moved_out` moves a directory that only an ancestry check covers.

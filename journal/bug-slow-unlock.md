@@ -22,3 +22,18 @@ So is `locks/mapping_slows_every_unlock`, at times: beside an open descriptor th
 Beside a closed descriptor the rate went from 261 of 7,140 locks per second (one run) to 3,266 of 7,764 and 2,318 of 5,068, at a load average of over 200. Both scripts are now marked intermittent,
 because each unlock still wakes one thread per mapping, and a ratio of times can miss on a busy host. `cachestat` in the daemon would avoid that thread. It was rejected by reasoning:
 a daemon with a descriptor on its own mount sends itself a `FLUSH` when it dies.
+
+**Later still.** That reasoning was wrong: the supervisor's opens get `FOPEN_NOFLUSH`. The first write-back now passes its private descriptor to the daemon, and an unlock skips each file
+for which `cachestat` counts no dirty page and none under write-back (`supervisor/page_probe.go`). It reads the same tags as `sync_file_range`.
+Tests: `TestUnlockSavesAStoreAfterUnlocksOfCleanPages` and `TestProbeReportsCleanPagesOfASmallFileUntilItIsIdle`.
+
+| Idle mappings of 32 KiB | Locks per second before | After |
+|---|---|---|
+| 0 | 4,345 | 4,546 |
+| 1 | 2,095 | 3,789 |
+| 20 | 306 | 2,751 |
+| 200 | 4 | 1,070 |
+
+These are medians of three seconds in one run each, on Linux 7.3 at a load average of several hundred. Nothing changes without `CAP_SYS_ADMIN`, before Linux 6.16, or for a file with over
+2,048 cached pages, each of which `cachestat` would visit. Both scripts stay marked, because they compare times.
+Rejected by reasoning: ending the lease of an idle mapping would drop pages that a read from another file system may have pinned, and `syncfs` does not wait for FUSE's write-back on every kernel.

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace/namespacetest"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -92,4 +94,30 @@ func TestMoveWaitsForAnUndecidedAncestryCheck(t *testing.T) {
 		f.requireErrno(0, f.apply(writer, nil, wrapResolution(removal.Id, false)))
 		f.requireErrno(0, f.apply(other, nil, wrapTransaction(f.newMove(level, root))))
 	}
+}
+
+func TestRemovalFailsAfterAMoveAtAnyLevelOfItsMergedPath(t *testing.T) {
+	const depth, runLength = 100, 10
+	f := newFixture(t)
+	client, names := f.NewClient(0, 0), []txn.Name{{Directory: volume.RootInode, Name: "d"}}
+	var path *txn.Path
+	for level := range depth {
+		inode, err := client.MakeDirectory(names[level].Directory, "d", volume.ShardID(level/runLength%2))
+		require.NoError(t, err)
+		path, names = path.Extend(names[level], inode), append(names, txn.Name{Directory: inode, Name: "d"})
+	}
+	_, err := client.MakeDirectory(names[depth].Directory, "d", 0)
+	require.NoError(t, err)
+	fileSystem, ctx := namespacetest.FileSystem{Client: client}, txn.WithPath(txn.WithAncestryChecks(t.Context()), path)
+	for _, name := range names[1:depth] {
+		require.NoError(t, fileSystem.Rename(uint64(name.Directory), "d", root, "kept", 0))
+		_, err := client.Coordinator.Rmdir(ctx, names[depth])
+		require.ErrorIs(t, err, syscall.ENOENT)
+		require.NoError(t, fileSystem.Rename(root, "kept", uint64(name.Directory), "d", 0))
+	}
+	// A check with the name would fail.
+	merged := uint64(names[depth-runLength/2].Directory)
+	require.NoError(t, fileSystem.Rename(merged, "d", merged, "renamed", 0))
+	_, err = client.Coordinator.Rmdir(ctx, names[depth])
+	require.NoError(t, err)
 }
