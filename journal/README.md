@@ -372,6 +372,7 @@ Bugs:
 - [Logs kept for a hung disk filled the leader's](bug-logs-for-hung-disk.md)
 - [Deletions under a snapshot exhausted the disks](bug-deletion-under-snapshot.md)
 - [A returning node had no space for its Raft snapshots](bug-catch-up-without-space.md)
+- [A node did not start on an exhausted disk](bug-start-without-space.md)
 - [A damaged state had no space for its salvage](bug-salvage-without-space.md)
 - [A moved node could not announce its address](bug-moved-node-with-old-map.md)
 - [A rebuild stalled while the leader had no direct link to the learner](bug-rebuild-behind-failed-link.md)

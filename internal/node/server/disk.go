@@ -58,6 +58,7 @@ func (node *Node) startDiskChecks() error {
 	})
 	node.fullDisks.reportTimes = map[fullDiskReport]time.Time{}
 	node.Mesh.Handle(fullDiskChannel, func(source volume.NodeID, payload []byte) { node.recordFullDisk(source, payload) })
+	node.Go(node.runBallastAllocation)
 	node.AddStatus("disk", node.getDiskSection)
 	node.Go(func(ctx context.Context) error {
 		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, spaceCheckInterval) == nil {

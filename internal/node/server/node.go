@@ -73,7 +73,7 @@ func Start(options Options) (*Node, error) {
 	node := &Node{Options: options, ID: options.Config.ID}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	for _, start := range []func() error{
-		node.checkCertificate, node.openDataDirectory, node.discoverNodes, node.startTransport,
+		node.checkCertificate, node.openDataDirectory, node.releaseBallastIfNeeded, node.discoverNodes, node.startTransport,
 		node.startRaft, node.startControl, node.startChunks, node.startShards, node.startMaintenance, node.startStatus,
 		node.startSnapshots, node.startDiskChecks, node.startStoreMetrics, node.runRaft,
 	} {
