@@ -100,6 +100,9 @@ func TestSnapshotsReplaceStatesThatLeaveNoSpaceForThem(t *testing.T) {
 	t.Parallel()
 	for _, losesPower := range []bool{false, true} {
 		t.Run(fmt.Sprint("power loss ", losesPower), func(t *testing.T) {
+			if losesPower && testing.Short() {
+				t.Skip("replicates 32 MiB")
+			}
 			limit := &spaceLimit{}
 			configure := func(config *Config) {
 				if config.Node == west {
@@ -262,6 +265,9 @@ func listCompleteGroups(t *testing.T, fileSystem vfs.FS) (groups []raftgroup.Gro
 
 func TestSalvageNeedsLittleSpaceAndResumesAfterAnyCrash(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("salvages 30 MiB about 40 times")
+	}
 	fileSystem, limit := createDamagedStore(t), &spaceLimit{}
 	limit.setFreeSize(fileSystem, 5<<20)
 	expected, changeCount, resumedCount := []raftgroup.GroupID{0, 2}, 0, 0
