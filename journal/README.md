@@ -400,7 +400,7 @@ Bugs:
 
 ## Snapshots, backups and tenants
 
-- [An emptied file reserves only its committed size](bug-emptied-file-reserves-committed-size.md)
+- [An emptied file reserved only its committed size](bug-emptied-file-reserves-committed-size.md)
 - [A backup misjudged its repository](bug-backup-misjudges-repository.md)
 - [A snapshot, or a file in one, was found by too little](bug-snapshot-found-by-too-little.md)
 - [A revocation missed certificates, sessions and nodes](bug-revocation-misses.md)
@@ -419,7 +419,8 @@ Bugs:
 - [An emptied file could be refilled only by plain writes after a new session](bug-new-session-refuses-preallocated-overwrite.md)
 - [Truncating an open log freed no quota](bug-truncation-of-open-log-frees-no-quota.md)
 - [A truncated file grew back beyond the quota](bug-truncated-file-regrows-beyond-quota.md)
-- [Open: truncations that keep or free the wrong quota](bug-open-truncations-under-quota.md)
+- [Truncations that kept or freed the wrong quota](bug-open-truncations-under-quota.md)
+- [Refill ranges: a trimmed tail could not be written again](refill-ranges.md)
 - [Large appends exceeded a quota several times over](bug-large-appends-exceed-quota.md)
 - [Space that another shard had freed was refused](bug-freed-quota-is-refused.md)
 - [An append past 1 PiB was lost, and failed unrelated locks](bug-append-past-size-limit.md)

@@ -6,6 +6,6 @@
 - **Invariant.** That size belongs to the file, as the shard's reservation did, while the descriptor is open.
 - **Fix.** Writes, large appends and allocations all ask `getOrphanedSizeLocked`. An allocation within it has the fence of a buffered change, which the shard admits.
   A new daemon reopens the truncating descriptor as soon as another one can write the file. No rule of apply changes.
-- **Test.** `operator/new_session_refuses_preallocated_overwrite`.
+- **Test.** `operator/new_session_ends_overwrite_reservation`, into which its script was merged.
 - **Cost.** One map lookup per writable open.
-- **Limit,** by reading. A write that waits for its commit, as for a contended file or a nearly full volume, is still subject to the quota.
+- **Since.** [Refill ranges](refill-ranges.md) have replaced this fix, which missed the writes that wait for their commits.

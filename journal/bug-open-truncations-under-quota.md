@@ -1,6 +1,6 @@
-# Open: truncations that keep or free the wrong quota
+# Truncations that kept or freed the wrong quota
 
-An independent test of quotas found all three. No fix has been tried. The scripts are expected failures in `regression/operator/`.
+An independent test of quotas found all three. The first two were fixed [together](bug-partial-overwrite-in-full-tenant.md), and the third with [refill ranges](refill-ranges.md). The scripts are in `regression/operator/`.
 
 | Script | Cause | What a fix needs |
 |---|---|---|

@@ -8,7 +8,7 @@ import (
 
 // A descriptor that has started to overwrite a tenant's file outlives its daemon, so its slot has its client.OverwriteState.
 
-// recordOverwrite follows a change of the file that may have ended the overwrite of this descriptor.
+// recordOverwrite follows a change of the file that may have changed the overwrite of this descriptor.
 func (file *openFile) recordOverwrite() {
 	file.mu.Lock()
 	defer file.mu.Unlock()
@@ -18,6 +18,7 @@ func (file *openFile) recordOverwrite() {
 func (file *openFile) recordOverwriteLocked() {
 	if handle := file.handle.Load(); handle != nil && !file.isSlotFreed {
 		state := handle.GetOverwriteState()
+		file.slot.OverwriteStart.Store(state.Start)
 		file.slot.OverwriteSize.Store(state.Size)
 		file.slot.HasAddedBytes.Store(state.HasAddedBytes)
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
@@ -22,9 +24,16 @@ type accountKey struct {
 }
 
 // quotaAccount is one tenant's allowance in one shard, and the growth of the unfinished commits. The quotaTable's mutex guards it.
-type quotaAccount struct{ allowance, pendingSize uint64 }
+type quotaAccount struct {
+	// tenant is immutable.
+	tenant                 uint64
+	allowance, pendingSize uint64
+}
 
 type quotaTable struct {
+	// trimCount counts the unfinished commits with a trim.
+	trimCount atomic.Int64
+
 	mu       sync.Mutex
 	accounts map[accountKey]*quotaAccount
 }
@@ -39,6 +48,8 @@ type fileQuota struct {
 	size uint64
 	// reservedSize is a lower bound on the size that the shard keeps charged for an overwrite. Growth up to it needs no allowance.
 	reservedSize uint64
+	// refillers has the descriptors with a refill range, each with the session whose reservation covers that, or nil.
+	refillers map[*Descriptor]*router.Session
 	// isAdmitted lets the next write be buffered whatever the allowance. admission is what it holds of that until then.
 	isAdmitted bool
 	admission  quotaCharge
@@ -67,7 +78,7 @@ func (file *File) updateQuotaLocked(allowance *metapb.WriteAllowance, answered *
 	defer quotas.mu.Unlock()
 	account := quotas.accounts[key]
 	if account == nil {
-		account = &quotaAccount{allowance: allowance.Size}
+		account = &quotaAccount{tenant: allowance.Tenant, allowance: allowance.Size}
 		quotas.accounts[key] = account
 	} else if isFromReply || allowance.Size < account.allowance {
 		account.allowance = allowance.Size
@@ -108,10 +119,7 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 		requested.mode == writelease.ModeAppend && !requested.isAtomic {
 		return quotaCharge{}, errMayBeRefused
 	}
-	orphanedSize := file.getOrphanedSizeLocked(lease.Session())
-	if quota.account == nil || requested.isStore || requested.isAllocation {
-		// The fence of a buffered change needs an exclusive lease, which a write-through lacks.
-		requested.isWithinOverwrite = requested.isAllocation && !requested.isWriteThrough && quota.size < requested.end && requested.end <= orphanedSize
+	if quota.account == nil || requested.isStore {
 		return quotaCharge{}, nil
 	}
 	size := max(quota.size, requested.end)
@@ -119,20 +127,29 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 		size += uint64(requested.size)
 	} else if requested.isTruncation {
 		size = requested.end
+		requested.classifyTruncationLocked(quota.size, lease.Session())
 	}
 	// The shard ends a reservation once the file has reached its size.
 	if quota.size >= quota.reservedSize {
 		quota.reservedSize = 0
 	}
-	requested.trackOverwriteLocked(quota.size, lease.Session())
 	if requested.reservesSize && file.getFirstLocked() == nil {
 		quota.reservedSize = max(quota.reservedSize, quota.size)
 	}
-	charge := quotaCharge{quota.account, size - min(size, max(quota.size, quota.reservedSize, orphanedSize))}
+	requested.refill = file.findRefillLocked(lease.Session(), size)
+	chargedSize := min(size, max(quota.size, quota.reservedSize))
+	charge := quotaCharge{quota.account, size - chargedSize - requested.refill.GetOverlap(chargedSize, size)}
 	file.table.quotas.mu.Lock()
 	defer file.table.quotas.mu.Unlock()
-	if charge.size > 0 && !requested.isAtomic && !isAdmitted && charge.account.pendingSize+charge.size > charge.account.allowance {
-		return quotaCharge{}, errMayBeRefused
+	if charge.size > 0 && !isAdmitted && (requested.isAtomic || charge.account.pendingSize+charge.size > charge.account.allowance) {
+		if !requested.followsTrims && file.table.quotas.trimCount.Load() > 0 {
+			return quotaCharge{}, uncommittedTrimError{quota.account}
+		} else if !requested.isAtomic {
+			return quotaCharge{}, errMayBeRefused
+		}
+	}
+	if requested.isAllocation {
+		return quotaCharge{}, nil // It may keep the size.
 	}
 	// An atomic change may fail, so only its reply raises the size.
 	if charge.account.pendingSize += charge.size; !requested.isAtomic || size < quota.size {
@@ -160,13 +177,11 @@ func (descriptor *Descriptor) AdmitAppend(ctx context.Context, size uint64) (isA
 	if file.isNearSizeLimit || account == nil {
 		return !file.isNearSizeLimit, nil
 	}
-	if !isSpaceShort && file.quota.size+size <= file.getOrphanedSizeLocked(lease.Session()) {
-		file.quota.isAdmitted = true
-		return true, nil
-	}
+	finalSize := file.quota.size + size
+	size -= file.findRefillLocked(lease.Session(), finalSize).GetOverlap(file.quota.size, finalSize)
 	file.table.quotas.mu.Lock()
 	defer file.table.quotas.mu.Unlock()
-	if isSpaceShort || account.pendingSize+size > account.allowance {
+	if isSpaceShort || size > 0 && account.pendingSize+size > account.allowance {
 		return false, nil
 	}
 	account.pendingSize += size

@@ -14,9 +14,6 @@ import (
 // see metapb.SizeReservation. The reservation lasts until the release of that descriptor, and not only until a flush,
 // because a shell closes its first descriptor of a redirection before the program writes.
 // A descriptor holds only the reservation that it has asked for: once the shard has ended that, it prolongs no later one.
-//
-// The shard ends a reservation with its session, but the descriptor outlives that, and the previous bytes are gone. So its file may then
-// grow up to the reserved size without an allowance. The usage can exceed the limit by that much, once for each such descriptor.
 
 // reservationRetryDelay follows a failure to submit the end of a reservation.
 const reservationRetryDelay = time.Second
@@ -25,8 +22,6 @@ const reservationRetryDelay = time.Second
 type fileReservation struct {
 	// holders has the number of the last request of each descriptor whose reservation may still exist.
 	holders map[*Descriptor]uint64
-	// overwriters has the open descriptors whose overwriteSize is not 0.
-	overwriters map[*Descriptor]struct{}
 	// requestCount numbers those requests.
 	requestCount uint64
 	// session is nil unless the shard may store one.
@@ -46,74 +41,6 @@ func (descriptor *Descriptor) holdReservationLocked() uint64 {
 	return reservation.requestCount
 }
 
-// trackOverwriteLocked precedes the change of a tenant's file of fileSize bytes in session. It sets reservesSize if the change starts an overwrite.
-func (requested *change) trackOverwriteLocked(fileSize uint64, session *router.Session) {
-	descriptor := requested.descriptor
-	if descriptor == nil {
-		return
-	}
-	// A truncation after the descriptor's own writes trims their result, as a database does. It must free the quota while that stays open.
-	if requested.isTruncation && requested.end < fileSize && !descriptor.hasAddedBytes.Load() {
-		requested.reservesSize = true
-	}
-	if requested.reservesSize && fileSize > descriptor.overwriteSize.Load() {
-		descriptor.startOverwriteLocked(fileSize, session)
-	}
-}
-
-func (descriptor *Descriptor) startOverwriteLocked(size uint64, session *router.Session) {
-	reservation := &descriptor.file.reservation
-	if reservation.overwriters == nil {
-		reservation.overwriters = map[*Descriptor]struct{}{}
-	}
-	reservation.overwriters[descriptor], descriptor.overwriteSession = struct{}{}, session
-	descriptor.overwriteSize.Store(size)
-}
-
-// setQuotaSizeLocked is the only assignment of fileQuota.size. It ends each overwrite whose size the file has reached, whoever has written it.
-func (file *File) setQuotaSizeLocked(size uint64) {
-	file.quota.size = size
-	for overwriter := range file.reservation.overwriters {
-		if size >= overwriter.overwriteSize.Load() {
-			overwriter.overwriteSize.Store(0)
-			delete(file.reservation.overwriters, overwriter)
-		}
-	}
-}
-
-// getOrphanedSizeLocked returns the largest size that a session before session had reserved for an unfinished overwrite, or 0.
-func (file *File) getOrphanedSizeLocked(session *router.Session) (size uint64) {
-	for overwriter := range file.reservation.overwriters {
-		if overwriter.overwriteSession != session {
-			size = max(size, overwriter.overwriteSize.Load())
-		}
-	}
-	return size
-}
-
-// OverwriteState is the part of a Descriptor that decides which of its truncations keep their quota.
-type OverwriteState struct {
-	// Size is the size up to which the file may be filled again, or 0.
-	Size uint64
-	// HasAddedBytes is set after the descriptor's first write.
-	HasAddedBytes bool
-}
-
-// GetOverwriteState never waits.
-func (descriptor *Descriptor) GetOverwriteState() OverwriteState {
-	return OverwriteState{Size: descriptor.overwriteSize.Load(), HasAddedBytes: descriptor.hasAddedBytes.Load()}
-}
-
-// InheritOverwrite continues the descriptor of a client that has died. state is that client's last result of GetOverwriteState.
-func (descriptor *Descriptor) InheritOverwrite(state OverwriteState) {
-	descriptor.file.mu.Lock()
-	defer descriptor.file.mu.Unlock()
-	descriptor.hasAddedBytes.Store(state.HasAddedBytes)
-	if state.Size > 0 {
-		descriptor.startOverwriteLocked(state.Size, nil)
-	}
-}
-
 // removeFormerHoldersLocked follows a reply to answered that shows no reservation.
 func (file *File) removeFormerHoldersLocked(answered *commit) {
 	maps.DeleteFunc(file.reservation.holders, func(_ *Descriptor, number uint64) bool { return number <= answered.reservationRequestCount })
@@ -127,12 +54,18 @@ func (descriptor *Descriptor) ReserveAppend(ctx context.Context, size uint32) er
 		return err
 	}
 	file.mu.Lock()
+	account, refill := file.quota.account, file.findRefillLocked(session, file.quota.size+uint64(size))
+	file.mu.Unlock()
+	if err := file.table.commitTrims(ctx, account); err != nil {
+		return err
+	}
+	file.mu.Lock()
 	descriptor.holdReservationLocked()
 	// This request bypasses the queue, so only the commits that start after its reply are ordered behind it.
 	file.reservation.holders[descriptor], file.reservation.session = math.MaxUint64, session
 	file.mu.Unlock()
 	update := &metapb.WriterUpdate{Id: uint64(file.id), ReservedAppendSize: size}
-	_, err = file.table.executeWrite(ctx, session, &metapb.Write{Inode: uint64(file.id), Writer: update})
+	_, err = file.table.executeWrite(ctx, session, &metapb.Write{Inode: uint64(file.id), Writer: update, Refill: refill})
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	if _, isHolder := file.reservation.holders[descriptor]; isHolder {
@@ -143,7 +76,6 @@ func (descriptor *Descriptor) ReserveAppend(ctx context.Context, size uint32) er
 
 // releaseReservationLocked follows the descriptor's last change.
 func (descriptor *Descriptor) releaseReservationLocked() {
-	delete(descriptor.file.reservation.overwriters, descriptor)
 	if file := descriptor.file; descriptor.hasRequestedReservation {
 		delete(file.reservation.holders, descriptor)
 		file.reservation.lastCommit = file.getLastLocked()

@@ -34,6 +34,7 @@
 //
 // Reservations. A descriptor's truncation to 0 leaves the file charged with its previous size until the descriptor's release. An append
 // that the kernel splits, and that exceeds the allowance, is charged before its first part returns. A session's end frees both.
+// Each share also says how much of the shard's usage is above the limit, which a truncation leaves to its descriptor; see metapb.RefillRange.
 //
 // After kivo quota set has set or lowered --size, each mount can still use its previous allowance, which is 128 MiB for a tenant
 // without a limit. Outside tenants there is no allowance. So a command that creates a tenant waits 3 s, until no mount can buffer

@@ -111,5 +111,6 @@ func isRestricting(next, current *metapb.QuotaShare) bool {
 }
 
 func isSameShare(left, right *metapb.QuotaShare) bool {
-	return left.GetLimit() == right.GetLimit() && left.GetCeiling() == right.GetCeiling() && left.GetMaximum() == right.GetMaximum()
+	return left.GetLimit() == right.GetLimit() && left.GetCeiling() == right.GetCeiling() && left.GetMaximum() == right.GetMaximum() &&
+		left.GetExcess() == right.GetExcess()
 }

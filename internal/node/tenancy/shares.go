@@ -27,13 +27,22 @@ func getUnused(limit uint64, shards []shardQuota) uint64 {
 	return limit
 }
 
+// getExcess returns by how much the usage exceeds limit.
+func getExcess(limit uint64, shards []shardQuota) uint64 {
+	var usage uint64
+	for _, shard := range shards {
+		usage += shard.usage
+	}
+	return subtractSaturating(usage, limit)
+}
+
 // isDivisionDue reports whether the shares no longer suit limit, which is 0 for none. A tenant that is far from its limit is divided
 // again only when a shard has used half of its share, so most saves cause no command.
 func isDivisionDue(limit uint64, shards []shardQuota) bool {
-	unused, shardCount := getUnused(limit, shards), uint64(len(shards))
+	unused, excess, shardCount := getUnused(limit, shards), getExcess(limit, shards), uint64(len(shards))
 	var headroomSum uint64
 	for _, shard := range shards {
-		if shard.share.GetLimit() != limit {
+		if shard.share.GetLimit() != limit || limit != 0 && shard.share.GetExcess() != min(shard.usage, excess) {
 			return true
 		}
 		headroom := shard.getClaim() - shard.usage
@@ -53,11 +62,11 @@ func divideLimit(limit uint64, shards []shardQuota) []*metapb.QuotaShare {
 	if limit == 0 {
 		return targets
 	}
-	unused := getUnused(limit, shards)
+	unused, excess := getUnused(limit, shards), getExcess(limit, shards)
 	left := unused
 	var growing []*metapb.QuotaShare
 	for index, shard := range shards {
-		targets[index] = &metapb.QuotaShare{Limit: limit, Ceiling: shard.usage, Maximum: shard.usage + unused}
+		targets[index] = &metapb.QuotaShare{Limit: limit, Ceiling: shard.usage, Maximum: shard.usage + unused, Excess: min(shard.usage, excess)}
 		if shard.demand <= left {
 			targets[index].Ceiling, left = shard.usage+shard.demand, left-shard.demand
 		}

@@ -1144,8 +1144,12 @@ type Write struct {
 	// If it has any, the Write does nothing but make those garbage that are the session's and were never referenced.
 	// The inode need not exist. Needs cluster version 5.
 	AbandonedChunks []*ChunkReference `protobuf:"bytes,51,rep,name=abandoned_chunks,json=abandonedChunks,proto3" json:"abandoned_chunks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks for NamespaceResult.freed_excess_size. Ignored before cluster version 5.
+	ReportsFreedExcess bool `protobuf:"varint,53,opt,name=reports_freed_excess,json=reportsFreedExcess,proto3" json:"reports_freed_excess,omitempty"`
+	// Growth within this range of sizes is admitted whatever the quota, as that of a buffered change is. Ignored before cluster version 5.
+	Refill        *RefillRange `protobuf:"bytes,52,opt,name=refill,proto3" json:"refill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -1283,6 +1287,73 @@ func (x *Write) GetAbandonedChunks() []*ChunkReference {
 	return nil
 }
 
+func (x *Write) GetReportsFreedExcess() bool {
+	if x != nil {
+		return x.ReportsFreedExcess
+	}
+	return false
+}
+
+func (x *Write) GetRefill() *RefillRange {
+	if x != nil {
+		return x.Refill
+	}
+	return nil
+}
+
+// RefillRange is the sizes from start to end, for bytes that a truncation has removed and its descriptor may write again.
+type RefillRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefillRange) Reset() {
+	*x = RefillRange{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefillRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefillRange) ProtoMessage() {}
+
+func (x *RefillRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefillRange.ProtoReflect.Descriptor instead.
+func (*RefillRange) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RefillRange) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *RefillRange) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // WriterUpdate changes an entry of InodeRecord.writers. Its parts apply in field order.
 // A client of version 3 has an entry while it buffers changes. Later clients have one for each pinned lease.
 type WriterUpdate struct {
@@ -1315,7 +1386,7 @@ type WriterUpdate struct {
 
 func (x *WriterUpdate) Reset() {
 	*x = WriterUpdate{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1398,7 @@ func (x *WriterUpdate) String() string {
 func (*WriterUpdate) ProtoMessage() {}
 
 func (x *WriterUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1411,7 @@ func (x *WriterUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterUpdate.ProtoReflect.Descriptor instead.
 func (*WriterUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriterUpdate) GetId() uint64 {
@@ -1431,7 +1502,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1514,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1527,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Writer) GetId() uint64 {
@@ -1509,7 +1580,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1592,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1605,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Allocation) GetStart() uint64 {
@@ -1603,7 +1674,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1686,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1699,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1744,7 +1815,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1827,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1840,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Caller) GetUid() uint32 {
@@ -1816,7 +1887,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1899,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1912,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -1923,7 +1994,7 @@ type GroupSet struct {
 
 func (x *GroupSet) Reset() {
 	*x = GroupSet{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2006,7 @@ func (x *GroupSet) String() string {
 func (*GroupSet) ProtoMessage() {}
 
 func (x *GroupSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2019,7 @@ func (x *GroupSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSet.ProtoReflect.Descriptor instead.
 func (*GroupSet) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupSet) GetIds() []uint32 {
@@ -1973,7 +2044,7 @@ type ConfirmUpload struct {
 
 func (x *ConfirmUpload) Reset() {
 	*x = ConfirmUpload{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2056,7 @@ func (x *ConfirmUpload) String() string {
 func (*ConfirmUpload) ProtoMessage() {}
 
 func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2069,7 @@ func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpload.ProtoReflect.Descriptor instead.
 func (*ConfirmUpload) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmUpload) GetInode() uint64 {
@@ -2037,7 +2108,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2120,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2133,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetXattr) GetInode() uint64 {
@@ -2143,7 +2214,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2226,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2239,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Transaction) GetId() *TransactionID {
@@ -2274,7 +2345,7 @@ type GroupInheritance struct {
 
 func (x *GroupInheritance) Reset() {
 	*x = GroupInheritance{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2357,7 @@ func (x *GroupInheritance) String() string {
 func (*GroupInheritance) ProtoMessage() {}
 
 func (x *GroupInheritance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2370,7 @@ func (x *GroupInheritance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInheritance.ProtoReflect.Descriptor instead.
 func (*GroupInheritance) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupInheritance) GetIsSetGroupId() bool {
@@ -2327,7 +2398,7 @@ type PathCheck struct {
 
 func (x *PathCheck) Reset() {
 	*x = PathCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2410,7 @@ func (x *PathCheck) String() string {
 func (*PathCheck) ProtoMessage() {}
 
 func (x *PathCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2423,7 @@ func (x *PathCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathCheck.ProtoReflect.Descriptor instead.
 func (*PathCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PathCheck) GetDirectory() uint64 {
@@ -2387,7 +2458,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2470,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2483,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -2452,7 +2523,7 @@ type EntryStep struct {
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2535,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2548,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -2539,7 +2610,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2622,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2635,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -2592,7 +2663,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2675,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2688,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -2648,7 +2719,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2731,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2744,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
@@ -2704,7 +2775,7 @@ type ObservedEntry struct {
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2787,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2800,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -2778,13 +2849,15 @@ type NamespaceResult struct {
 	// A prepare has failed with EAGAIN because of a reservation. The client queues behind it with one of its own.
 	IsNameReserved bool            `protobuf:"varint,30,opt,name=is_name_reserved,json=isNameReserved,proto3" json:"is_name_reserved,omitempty"`
 	TenantConflict *TenantConflict `protobuf:"bytes,50,opt,name=tenant_conflict,json=tenantConflict,proto3" json:"tenant_conflict,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After Write.reports_freed_excess: how many of the bytes that the Write has freed were above the tenant's limit. No other file can use those.
+	FreedExcessSize uint64 `protobuf:"varint,51,opt,name=freed_excess_size,json=freedExcessSize,proto3" json:"freed_excess_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2869,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2882,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -2882,6 +2955,13 @@ func (x *NamespaceResult) GetTenantConflict() *TenantConflict {
 	return nil
 }
 
+func (x *NamespaceResult) GetFreedExcessSize() uint64 {
+	if x != nil {
+		return x.FreedExcessSize
+	}
+	return 0
+}
+
 type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each name.
@@ -2892,7 +2972,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2984,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2997,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -2938,7 +3018,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3030,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3043,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -2996,7 +3076,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3088,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3101,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -3083,7 +3163,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3175,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3188,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -3188,7 +3268,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3280,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3293,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -3298,7 +3378,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3390,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3403,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -3375,7 +3455,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3467,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3480,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -3492,7 +3572,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3584,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3597,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -3548,7 +3628,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3640,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3653,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -3617,7 +3697,7 @@ type Rewrite struct {
 
 func (x *Rewrite) Reset() {
 	*x = Rewrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3709,7 @@ func (x *Rewrite) String() string {
 func (*Rewrite) ProtoMessage() {}
 
 func (x *Rewrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3722,7 @@ func (x *Rewrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewrite.ProtoReflect.Descriptor instead.
 func (*Rewrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Rewrite) GetInode() uint64 {
@@ -3680,7 +3760,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3692,7 +3772,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3705,7 +3785,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Survey) GetItem() *QueueItem {
@@ -3742,7 +3822,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3834,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3847,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -3846,7 +3926,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3938,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3951,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -4065,7 +4145,7 @@ type SizeReservation struct {
 
 func (x *SizeReservation) Reset() {
 	*x = SizeReservation{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4157,7 @@ func (x *SizeReservation) String() string {
 func (*SizeReservation) ProtoMessage() {}
 
 func (x *SizeReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4170,7 @@ func (x *SizeReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeReservation.ProtoReflect.Descriptor instead.
 func (*SizeReservation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SizeReservation) GetSession() uint64 {
@@ -4132,7 +4212,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4224,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4237,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -4205,7 +4285,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4297,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4310,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -4308,7 +4388,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4400,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4413,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -4372,7 +4452,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4384,7 +4464,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4397,7 +4477,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -4450,7 +4530,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4542,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4555,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{47}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -4529,7 +4609,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4621,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4634,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{48}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Waiter) GetPosition() uint64 {
@@ -4606,7 +4686,7 @@ type Claimant struct {
 
 func (x *Claimant) Reset() {
 	*x = Claimant{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4698,7 @@ func (x *Claimant) String() string {
 func (*Claimant) ProtoMessage() {}
 
 func (x *Claimant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4711,7 @@ func (x *Claimant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claimant.ProtoReflect.Descriptor instead.
 func (*Claimant) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{49}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Claimant) GetPreparing() *TransactionID {
@@ -4672,7 +4752,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4764,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4777,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{50}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -4723,7 +4803,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4735,7 +4815,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +4828,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{51}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -4872,7 +4952,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04kind\"%\n" +
 	"\tKeepAlive\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\t\n" +
-	"\aNoSpace\"\xf3\x05\n" +
+	"\aNoSpace\"\xd5\x06\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -4894,8 +4974,13 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vlost_create\x18\x10 \x01(\v2\x11.kivo.meta.CreateR\n" +
 	"lostCreate\x12#\n" +
 	"\rreserves_size\x182 \x01(\bR\freservesSize\x12D\n" +
-	"\x10abandoned_chunks\x183 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x0fabandonedChunksB\x10\n" +
-	"\x0e_truncate_size\"\xac\x03\n" +
+	"\x10abandoned_chunks\x183 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x0fabandonedChunks\x120\n" +
+	"\x14reports_freed_excess\x185 \x01(\bR\x12reportsFreedExcess\x12.\n" +
+	"\x06refill\x184 \x01(\v2\x16.kivo.meta.RefillRangeR\x06refillB\x10\n" +
+	"\x0e_truncate_size\"5\n" +
+	"\vRefillRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xac\x03\n" +
 	"\fWriterUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0fhas_lost_writes\x18\x02 \x01(\bR\rhasLostWrites\x12 \n" +
@@ -5023,7 +5108,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\rObservedEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12-\n" +
-	"\x12requires_ownership\x18\x03 \x01(\bR\x11requiresOwnership\"\xbd\x03\n" +
+	"\x12requires_ownership\x18\x03 \x01(\bR\x11requiresOwnership\"\xe9\x03\n" +
 	"\x0fNamespaceResult\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12#\n" +
@@ -5034,7 +5119,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x10pending_sequence\x18\a \x01(\x04R\x0fpendingSequence\x12'\n" +
 	"\x0fwriter_sessions\x18\b \x03(\x04R\x0ewriterSessions\x12(\n" +
 	"\x10is_name_reserved\x18\x1e \x01(\bR\x0eisNameReserved\x12B\n" +
-	"\x0ftenant_conflict\x182 \x01(\v2\x19.kivo.meta.TenantConflictR\x0etenantConflict\"S\n" +
+	"\x0ftenant_conflict\x182 \x01(\v2\x19.kivo.meta.TenantConflictR\x0etenantConflict\x12*\n" +
+	"\x11freed_excess_size\x183 \x01(\x04R\x0ffreedExcessSize\"S\n" +
 	"\x10DescribeResponse\x12?\n" +
 	"\fdescriptions\x18\x01 \x03(\v2\x1b.kivo.meta.EntryDescriptionR\fdescriptions\"E\n" +
 	"\x0fDescribeRequest\x12\x1c\n" +
@@ -5246,7 +5332,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
@@ -5262,51 +5348,52 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*KeepAlive)(nil),              // 11: kivo.meta.KeepAlive
 	(*NoSpace)(nil),                // 12: kivo.meta.NoSpace
 	(*Write)(nil),                  // 13: kivo.meta.Write
-	(*WriterUpdate)(nil),           // 14: kivo.meta.WriterUpdate
-	(*Writer)(nil),                 // 15: kivo.meta.Writer
-	(*Allocation)(nil),             // 16: kivo.meta.Allocation
-	(*Create)(nil),                 // 17: kivo.meta.Create
-	(*Caller)(nil),                 // 18: kivo.meta.Caller
-	(*AttributeChange)(nil),        // 19: kivo.meta.AttributeChange
-	(*GroupSet)(nil),               // 20: kivo.meta.GroupSet
-	(*ConfirmUpload)(nil),          // 21: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 22: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 23: kivo.meta.Transaction
-	(*GroupInheritance)(nil),       // 24: kivo.meta.GroupInheritance
-	(*PathCheck)(nil),              // 25: kivo.meta.PathCheck
-	(*TransactionID)(nil),          // 26: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 27: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 28: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 29: kivo.meta.Resolution
-	(*Batch)(nil),                  // 30: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 31: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 32: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 33: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 34: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 35: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 36: kivo.meta.Usage
-	(*QueueItem)(nil),              // 37: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 38: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 39: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 40: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 41: kivo.meta.Merge
-	(*Rewrite)(nil),                // 42: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 43: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 44: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 45: kivo.meta.InodeRecord
-	(*SizeReservation)(nil),        // 46: kivo.meta.SizeReservation
-	(*PendingWrite)(nil),           // 47: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 48: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 49: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 50: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 51: kivo.meta.KeyClaim
-	(*Waiter)(nil),                 // 52: kivo.meta.Waiter
-	(*Claimant)(nil),               // 53: kivo.meta.Claimant
-	(*KeyLock)(nil),                // 54: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 55: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 56: kivo.meta.WriteFence
-	(*TenantConflict)(nil),         // 57: kivo.meta.TenantConflict
-	(*LastWrite)(nil),              // 58: kivo.meta.LastWrite
+	(*RefillRange)(nil),            // 14: kivo.meta.RefillRange
+	(*WriterUpdate)(nil),           // 15: kivo.meta.WriterUpdate
+	(*Writer)(nil),                 // 16: kivo.meta.Writer
+	(*Allocation)(nil),             // 17: kivo.meta.Allocation
+	(*Create)(nil),                 // 18: kivo.meta.Create
+	(*Caller)(nil),                 // 19: kivo.meta.Caller
+	(*AttributeChange)(nil),        // 20: kivo.meta.AttributeChange
+	(*GroupSet)(nil),               // 21: kivo.meta.GroupSet
+	(*ConfirmUpload)(nil),          // 22: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 23: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 24: kivo.meta.Transaction
+	(*GroupInheritance)(nil),       // 25: kivo.meta.GroupInheritance
+	(*PathCheck)(nil),              // 26: kivo.meta.PathCheck
+	(*TransactionID)(nil),          // 27: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 28: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 29: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 30: kivo.meta.Resolution
+	(*Batch)(nil),                  // 31: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 32: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 33: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 34: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 35: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 36: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 37: kivo.meta.Usage
+	(*QueueItem)(nil),              // 38: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 39: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 40: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 41: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 42: kivo.meta.Merge
+	(*Rewrite)(nil),                // 43: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 44: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 45: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 46: kivo.meta.InodeRecord
+	(*SizeReservation)(nil),        // 47: kivo.meta.SizeReservation
+	(*PendingWrite)(nil),           // 48: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 49: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 50: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 51: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 52: kivo.meta.KeyClaim
+	(*Waiter)(nil),                 // 53: kivo.meta.Waiter
+	(*Claimant)(nil),               // 54: kivo.meta.Claimant
+	(*KeyLock)(nil),                // 55: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 56: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 57: kivo.meta.WriteFence
+	(*TenantConflict)(nil),         // 58: kivo.meta.TenantConflict
+	(*LastWrite)(nil),              // 59: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -5315,100 +5402,101 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	6,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
 	0,  // 4: kivo.meta.DirectoryEntry.origin:type_name -> kivo.meta.EntryOrigin
 	13, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	21, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	22, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	23, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	29, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	30, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	22, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	23, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	24, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	30, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	31, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
 	12, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
 	11, // 12: kivo.meta.NamespaceOperation.keep_alive:type_name -> kivo.meta.KeepAlive
-	17, // 13: kivo.meta.Write.create:type_name -> kivo.meta.Create
+	18, // 13: kivo.meta.Write.create:type_name -> kivo.meta.Create
 	7,  // 14: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
 	7,  // 15: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	19, // 16: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	20, // 16: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
 	6,  // 17: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
-	16, // 18: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
-	14, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
-	56, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
-	17, // 21: kivo.meta.Write.lost_create:type_name -> kivo.meta.Create
+	17, // 18: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
+	15, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
+	57, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	18, // 21: kivo.meta.Write.lost_create:type_name -> kivo.meta.Create
 	6,  // 22: kivo.meta.Write.abandoned_chunks:type_name -> kivo.meta.ChunkReference
-	18, // 23: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
-	5,  // 24: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	5,  // 25: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	5,  // 26: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	20, // 27: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
-	9,  // 28: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	18, // 29: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	26, // 30: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	27, // 31: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	4,  // 32: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	28, // 33: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	18, // 34: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	25, // 35: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
-	24, // 36: kivo.meta.Transaction.group_inheritance:type_name -> kivo.meta.GroupInheritance
-	26, // 37: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	10, // 38: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	23, // 39: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
-	8,  // 40: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	31, // 41: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	4,  // 42: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	32, // 43: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	57, // 44: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
-	35, // 45: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	4,  // 46: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	9,  // 47: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	7,  // 48: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 49: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	26, // 50: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	6,  // 51: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	38, // 52: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	26, // 53: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	29, // 54: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	40, // 55: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	37, // 56: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	6,  // 57: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	41, // 58: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	42, // 59: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	43, // 60: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	37, // 61: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	6,  // 62: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 63: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	7,  // 64: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	37, // 65: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	37, // 66: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 67: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	4,  // 68: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	38, // 69: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	47, // 70: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	58, // 71: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	58, // 72: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	58, // 73: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	15, // 74: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	58, // 75: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
-	46, // 76: kivo.meta.InodeRecord.reservations:type_name -> kivo.meta.SizeReservation
-	5,  // 77: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	38, // 78: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	49, // 79: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	38, // 80: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	15, // 81: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	7,  // 82: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 83: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	23, // 84: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	5,  // 85: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	51, // 86: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	51, // 87: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
-	53, // 88: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
-	3,  // 89: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
-	26, // 90: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
-	55, // 91: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	26, // 92: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	34, // 93: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	33, // 94: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	94, // [94:95] is the sub-list for method output_type
-	93, // [93:94] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	14, // 23: kivo.meta.Write.refill:type_name -> kivo.meta.RefillRange
+	19, // 24: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
+	5,  // 25: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	5,  // 26: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	5,  // 27: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	21, // 28: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
+	9,  // 29: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	19, // 30: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	27, // 31: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	28, // 32: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	4,  // 33: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	29, // 34: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	19, // 35: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	26, // 36: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	25, // 37: kivo.meta.Transaction.group_inheritance:type_name -> kivo.meta.GroupInheritance
+	27, // 38: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	10, // 39: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	24, // 40: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	8,  // 41: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	32, // 42: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	4,  // 43: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	33, // 44: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	58, // 45: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
+	36, // 46: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	4,  // 47: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	9,  // 48: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	7,  // 49: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 50: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	27, // 51: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	6,  // 52: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	39, // 53: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	27, // 54: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	30, // 55: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	41, // 56: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	38, // 57: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	6,  // 58: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	42, // 59: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	43, // 60: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	44, // 61: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	38, // 62: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	6,  // 63: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 64: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	7,  // 65: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	38, // 66: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	38, // 67: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 68: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	4,  // 69: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	39, // 70: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	48, // 71: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	59, // 72: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	59, // 73: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	59, // 74: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	16, // 75: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
+	59, // 76: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
+	47, // 77: kivo.meta.InodeRecord.reservations:type_name -> kivo.meta.SizeReservation
+	5,  // 78: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	39, // 79: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	50, // 80: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	39, // 81: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	16, // 82: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	7,  // 83: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 84: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	24, // 85: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	5,  // 86: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	52, // 87: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	52, // 88: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	54, // 89: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	3,  // 90: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
+	27, // 91: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	56, // 92: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	27, // 93: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	35, // 94: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	34, // 95: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	95, // [95:96] is the sub-list for method output_type
+	94, // [94:95] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -5430,15 +5518,15 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		(*NamespaceOperation_Refusal)(nil),
 	}
 	file_internal_pb_metapb_namespace_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[44].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

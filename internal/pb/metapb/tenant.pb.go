@@ -117,7 +117,9 @@ type QuotaShare struct {
 	// The shard's usage may grow to this value. The ceilings of all shards sum to at most limit.
 	Ceiling uint64 `protobuf:"varint,2,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// limit minus the last known usage of the other shards. Growth beyond it fails with EDQUOT, and growth up to it waits for a ceiling.
-	Maximum       uint64 `protobuf:"varint,3,opt,name=maximum,proto3" json:"maximum,omitempty"`
+	Maximum uint64 `protobuf:"varint,3,opt,name=maximum,proto3" json:"maximum,omitempty"`
+	// How much of maximum is above the limit. The shard's usage must fall by this much before other files can grow.
+	Excess        uint64 `protobuf:"varint,4,opt,name=excess,proto3" json:"excess,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *QuotaShare) GetCeiling() uint64 {
 func (x *QuotaShare) GetMaximum() uint64 {
 	if x != nil {
 		return x.Maximum
+	}
+	return 0
+}
+
+func (x *QuotaShare) GetExcess() uint64 {
+	if x != nil {
+		return x.Excess
 	}
 	return 0
 }
@@ -1037,12 +1046,13 @@ const file_internal_pb_metapb_tenant_proto_rawDesc = "" +
 	"\tis_active\x18\x03 \x01(\bR\bisActive\x12+\n" +
 	"\x05bytes\x18\x04 \x01(\v2\x15.kivo.meta.QuotaShareR\x05bytes\x12-\n" +
 	"\x06inodes\x18\x05 \x01(\v2\x15.kivo.meta.QuotaShareR\x06inodes\x12%\n" +
-	"\x0eobserved_index\x18\x06 \x01(\x04R\robservedIndex\"V\n" +
+	"\x0eobserved_index\x18\x06 \x01(\x04R\robservedIndex\"n\n" +
 	"\n" +
 	"QuotaShare\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x18\n" +
-	"\amaximum\x18\x03 \x01(\x04R\amaximum\"\xdc\x01\n" +
+	"\amaximum\x18\x03 \x01(\x04R\amaximum\x12\x16\n" +
+	"\x06excess\x18\x04 \x01(\x04R\x06excess\"\xdc\x01\n" +
 	"\tTenantRow\x125\n" +
 	"\bsettings\x18\x01 \x01(\v2\x19.kivo.meta.TenantSettingsR\bsettings\x12\x1d\n" +
 	"\n" +

@@ -50,6 +50,7 @@ func (m *QuotaShare) CloneVT() *QuotaShare {
 	r.Limit = m.Limit
 	r.Ceiling = m.Ceiling
 	r.Maximum = m.Maximum
+	r.Excess = m.Excess
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -491,6 +492,11 @@ func (m *QuotaShare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Excess != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Excess))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Maximum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Maximum))
@@ -1326,6 +1332,9 @@ func (m *QuotaShare) SizeVT() (n int) {
 	if m.Maximum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Maximum))
 	}
+	if m.Excess != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Excess))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1897,6 +1906,25 @@ func (m *QuotaShare) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Maximum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Excess", wireType)
+			}
+			m.Excess = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Excess |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

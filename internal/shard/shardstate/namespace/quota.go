@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -73,6 +74,8 @@ func (tenants *Tenants) HasInodeHeadroom(label uint64, pendingCount int) bool {
 type growth struct {
 	label                 uint64
 	byteCount, inodeCount uint64
+	// refillByteCount is the part of byteCount that is subject only to the limit of the overdraft.
+	refillByteCount uint64
 	// isAccepted is set if the client's call has returned.
 	isAccepted bool
 	// mayCreate is also set if inodeCount is 0 because the name exists, since the operation may replace that.
@@ -107,7 +110,7 @@ func (m *mutation) checkQuota(operation *metapb.NamespaceOperation) syscall.Errn
 // checkGrowth returns 0, errBlocked or EDQUOT for each limit of row. It changes nothing.
 func (m *mutation) checkGrowth(row *metapb.TenantRow, added growth) (byteErrno, inodeErrno syscall.Errno) {
 	if !added.isAccepted {
-		byteErrno = m.checkShare(row, row.Settings.Bytes, row.ByteCount, added.byteCount)
+		byteErrno = m.checkShare(row, row.Settings.Bytes, row.ByteCount, added.byteCount-added.refillByteCount)
 		inodeErrno = m.checkShare(row, row.Settings.Inodes, row.InodeCount, added.inodeCount)
 	}
 	if m.Tenant != 0 && byteErrno == 0 && added.byteCount > 0 {
@@ -124,8 +127,9 @@ func (m *mutation) checkGrowth(row *metapb.TenantRow, added growth) (byteErrno, 
 // A refusal is a demand too, since the maximum may be outdated. The smallest demand is the likeliest to fit.
 func getDemands(row *metapb.TenantRow, added growth, byteErrno, inodeErrno syscall.Errno) (byteDemand, inodeDemand uint64) {
 	byteDemand, inodeDemand = row.ByteDemand, row.InodeDemand
-	if byteErrno != 0 && (byteDemand == 0 || added.byteCount < byteDemand) {
-		byteDemand = added.byteCount
+	// A refill that needs no share can still be blocked by the overdraft.
+	if needed := cmp.Or(added.byteCount-added.refillByteCount, added.byteCount); byteErrno != 0 && (byteDemand == 0 || needed < byteDemand) {
+		byteDemand = needed
 	}
 	if inodeErrno != 0 {
 		inodeDemand = 1
@@ -180,7 +184,35 @@ func (m *mutation) estimateGrowth(operation *metapb.NamespaceOperation) growth {
 	if finalSize := getFinalSize(size, write); finalSize <= volume.MaxFileSize {
 		added.byteCount = max(getReservedSize(finalSize, reservations), chargedSize) - chargedSize
 	}
+	if m.Version.HasRefillRanges() {
+		added.refillByteCount = write.GetRefill().GetOverlap(chargedSize, chargedSize+added.byteCount)
+	}
 	return added
+}
+
+// freeExcess returns NamespaceResult.freed_excess_size for write, which is about to apply to file and leave reservations.
+// It takes that much out of the shard's share at once, so that no other file uses it before the next division.
+func (m *mutation) freeExcess(file *inodeRecord, write *metapb.Write, reservations []*metapb.SizeReservation) uint64 {
+	if !write.ReportsFreedExcess || !m.Version.HasRefillRanges() {
+		return 0
+	}
+	row := m.Tenants.GetRow(file.Attributes.Tenant)
+	share := row.GetSettings().GetBytes()
+	if share == nil {
+		return 0
+	}
+	size, finalSize := getReservedSize(file.Attributes.Size, file.Reservations), getReservedSize(getFinalSize(file.Attributes.Size, write), reservations)
+	// While a Write is pending, the charged size still includes what earlier truncations have freed.
+	usage := row.ByteCount - file.ChargedSize + min(size, file.ChargedSize)
+	freedSize := min(size-min(size, finalSize), usage-min(usage, share.Maximum-min(share.Maximum, share.Excess)))
+	if lowering := min(freedSize, share.Excess, share.Maximum); lowering > 0 {
+		row = m.editTenantRow(file.Attributes.Tenant, row)
+		row.Settings = row.Settings.CloneVT()
+		share = row.Settings.Bytes
+		share.Excess, share.Maximum, share.Ceiling = share.Excess-lowering, share.Maximum-lowering, min(share.Ceiling, share.Maximum-lowering)
+		m.saveTenantRow(row)
+	}
+	return freedSize
 }
 
 // estimateNewInode counts no inode at the ceiling if the name exists, so that the operation fails or binds as it does without a quota.
