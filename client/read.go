@@ -93,7 +93,7 @@ type readAttempt struct {
 	base    *metapb.Attributes
 	// isLast admits several versions, so that a reader of a fragmented file finishes despite a steady writer.
 	isLast bool
-	// mayPredict admits appends before their commit.
+	// mayPredict admits appends before their commit. It is false for data that the observer caches.
 	mayPredict bool
 }
 
@@ -106,6 +106,10 @@ func (attempt *readAttempt) run(ctx context.Context, buffer []byte, offset uint6
 	}
 	attempt.base = view.Attributes
 	end := min(offset+uint64(len(buffer)), attempt.overlay.GetSize(attempt.base.GetSize()))
+	// A hole before a buffered write lies beyond the committed size.
+	if !attempt.overlay.IsEmpty() && (attempt.read.IsOverlaid() || end > max(offset, attempt.base.GetSize())) {
+		attempt.handle.descriptor.NoteRead(&attempt.overlay, !attempt.mayPredict)
+	}
 	if end <= offset {
 		return 0, nil
 	}

@@ -259,6 +259,7 @@ Bugs:
 - [Mapped stores beside another mount's append](bug-stores-beside-remote-append.md)
 - [A mapping of an `O_SYNC` descriptor stalled another mount](bug-synchronous-mapping.md)
 - [A follower's read ended inside a record, or failed with `EINTR`](bug-torn-follower-read.md)
+- [A reader of lost writes read on after the end of a session](bug-follower-reads-lost-writes.md)
 - [A failed `open` truncated a running program](bug-truncated-running-program.md)
 - [Zeros when the supervisor could not open the inode](bug-unreachable-inode.md)
 - [Ignored flags of `pwritev2`](bug-write-flags.md)

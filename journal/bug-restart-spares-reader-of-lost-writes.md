@@ -7,10 +7,7 @@ After the restart it skipped saved bytes, and continued inside another record. A
 - **Invariant.** A descriptor that may have read any write that the restart lost fails.
 - **Fix.** The attempt is undone: `markLostSlots` fails every descriptor of a file with unsaved changes. Recording every READ of unsaved data was rejected by reasoning,
   since the daemon does not see reads from the page cache.
-- **Tests.** `data/follower_reads_partial_record_after_restart`, `data/reader_mixes_lost_overwrite_with_old_content`, `data/follower_of_dead_daemons_appends_fails`.
+- **Tests.** `data/follower_reads_partial_record_after_loss`, `data/reader_mixes_lost_overwrite_with_old_content`, `data/follower_of_dead_daemons_appends_fails`.
 - **Cost.** Readers that saw only saved data fail too, as in version 4.
 
-## What stays open
-
-The same follower gets part of a record if the daemon lives and the session ends, also in version 4 (`data/follower_reads_partial_record_after_session_end`, an expected failure).
-Only `PredictAppends` records a reader, so a loss fails no reader of writes without `O_APPEND`. No fix has been tried. One would fail the reads of every descriptor that was open at the loss.
+The same happened [when a session ended](bug-follower-reads-lost-writes.md).

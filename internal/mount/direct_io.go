@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -26,8 +27,10 @@ func (cache *pageCache) usesDirectIOLocked(file *openFile, node *node, attribute
 	wasResized := attributes.IsResized && file.flags&executeFlag == 0
 	mayBeResized := wasResized || attributes.Size == 0 || file.isWritable() || node.content.GetFileCounts().Writers > 0
 	isChanging := !isLeasedAs(file.inode, attributes) || time.Since(node.content.GetRecallTime()) < directIOPeriod
+	// A descriptor that must fail would read the pages that this one fills, without a request.
+	hasFailedReader := node.hasLostWrites && slices.ContainsFunc(node.files, func(other *openFile) bool { return !other.isDirect && other.isUnreadable() })
 	// Otherwise fuse_file_mmap would refuse MAP_SHARED.
-	return (mayBeResized || isChanging) && cache.canMapDirectFiles()
+	return (mayBeResized || isChanging || hasFailedReader) && cache.canMapDirectFiles()
 }
 
 // canMapDirectFiles reports whether the kernel allows shared mappings of files that are opened for direct I/O.

@@ -26,6 +26,8 @@ type node struct {
 	contentChangeTime time.Time
 	// names holds the names of the inode that may have a timeout.
 	names []client.Name
+	// hasLostWrites is set once a loss may have made one of files unreadable.
+	hasLostWrites bool
 	// followsCreate is set if the last reply with attributes was that of a CREATE.
 	followsCreate bool
 	// isForgotten is set if the last news of the inode was a FORGET.

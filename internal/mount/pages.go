@@ -76,6 +76,7 @@ func (cache *pageCache) recallPagesLocked(inodes []client.Inode, isDiverged bool
 		if node == nil {
 			continue
 		}
+		node.hasLostWrites = node.hasLostWrites || isDiverged
 		actions, isAffected := node.content.Recall(isDiverged)
 		if !isAffected {
 			continue
@@ -160,6 +161,7 @@ func (cache *pageCache) adoptFile(file *openFile) {
 		return
 	}
 	node := cache.nodes.useNode(file.inode, time.Now())
+	node.hasLostWrites = node.hasLostWrites || file.isLost
 	cache.performLocked(file.inode, node, node.content.PrepareAdoption())
 	if file.usesKernelSize() {
 		cache.unleasedFiles[file.inode] = struct{}{}

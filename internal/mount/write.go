@@ -172,6 +172,9 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 	}); err != nil {
 		return content.Range{}, err
 	}
+	if !request.isDirect {
+		handle.NoteCachedWrite()
+	}
 	changed, size := request.getBytes(), uint64(len(request.data))
 	if request.isAppend {
 		if handler.cache.mappings.getMappingLease(file.node) != nil {

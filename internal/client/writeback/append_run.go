@@ -1,7 +1,6 @@
 package writeback
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 	// minRunCommitCount keeps a pause of all appenders from counting as a run.
 	minRunCommitCount = 4
 )
-
-var errAppendsMoved = errors.New("unsaved appends that the descriptor has read were lost")
 
 // appendRun describes the last finished commits of a file, which only appended, under one lease and at adjacent offsets.
 type appendRun struct {
@@ -70,7 +67,7 @@ func (file *File) recordAppendsLocked(finished *commit, err error) {
 	tracker, placement := &file.appends, &finished.placement
 	for _, predicted := range placement.reads {
 		if err != nil || predicted.offset != placement.appliedOffset {
-			predicted.reader.hasReadMovedAppends.Store(true)
+			predicted.reader.hasReadLostWrites.Store(true)
 		}
 	}
 	run, followsFence := &tracker.run, tracker.unfencedCount == 0
@@ -152,20 +149,4 @@ func (descriptor *Descriptor) PredictAppends(read *writebuffer.Read) (overlay Ov
 		offset += unfinished.batch.GetAppendedSize()
 	}
 	return overlay, run.end, true
-}
-
-// CheckRead follows a read. It fails if the descriptor has read appends that are not where they were shown,
-// because it would continue inside another record. Only their loss causes that.
-func (descriptor *Descriptor) CheckRead() error {
-	if descriptor.hasReadMovedAppends.Load() {
-		return errAppendsMoved
-	}
-	return nil
-}
-
-// HasReadLostAppends reports whether CheckRead fails. It includes every loss that Err has returned.
-func (descriptor *Descriptor) HasReadLostAppends() bool {
-	descriptor.file.mu.Lock()
-	defer descriptor.file.mu.Unlock()
-	return descriptor.hasReadMovedAppends.Load()
 }

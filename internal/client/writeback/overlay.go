@@ -22,6 +22,9 @@ type Overlay struct {
 	HasWriter bool
 	// AcceptedAttributes replaces the committed state while the file's create is accepted and unfinished.
 	AcceptedAttributes *metapb.Attributes
+
+	// lastCommit is the newest commit with a positional change, or nil.
+	lastCommit *commit
 }
 
 // GetBaseOverlay returns an overlay that says which committed state of inode is current, and has no changes.
@@ -114,7 +117,9 @@ func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCap
 	}
 	overlay = file.getBaseOverlayLocked()
 	for _, unfinished := range file.queue.Commits() {
-		overlay.Add(&unfinished.batch)
+		if overlay.Add(&unfinished.batch); unfinished.batch.HasPositionalChanges() {
+			overlay.lastCommit = unfinished
+		}
 	}
 	if read != nil {
 		for _, unfinished := range slices.Backward(file.queue.Commits()) {

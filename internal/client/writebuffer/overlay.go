@@ -139,6 +139,11 @@ func NewRead(buffer []byte, offset uint64) Read {
 	return Read{Buffer: buffer, Offset: offset, Gaps: []Range{{offset, offset + uint64(len(buffer))}}}
 }
 
+// IsOverlaid reports whether a batch has covered any part of the read.
+func (read *Read) IsOverlaid() bool {
+	return len(read.Gaps) != 1 || read.Gaps[0] != Range{read.Offset, read.Offset + uint64(len(read.Buffer))}
+}
+
 // GetBuffer returns the part of the buffer that receives [start, end).
 func (read *Read) GetBuffer(start, end uint64) []byte {
 	return read.Buffer[start-read.Offset : end-read.Offset]
