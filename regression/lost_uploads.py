@@ -86,6 +86,31 @@ def wait_for_session(cluster: DevCluster, mount: Path) -> None:
     wait_until(lambda: cluster.run_command("sh", "-c", command, check=False).returncode == 0, f"{mount} has a session")
 
 
+def check_upload_in_parts(is_control: bool, second_region: str) -> None:
+    """Europe ignores the error of the close that writes the first part. After the heal, second_region appends the rest and renames the file."""
+    with DevCluster("--shards", "4") as cluster:
+        directory = cluster.europe / "directory"
+        prepare_directory(directory)
+        (directory / "upload").write_text("old")
+        (descriptor,) = open_during_partition(cluster, [directory / "upload.tmp"], is_control)
+        file = open(descriptor, "w")
+        file.write("first,")
+        with contextlib.suppress(OSError):
+            file.close()
+        if not is_control:
+            # The cluster ends the session some seconds after the mount has.
+            time.sleep(10)
+        cluster.inject_fault("heal", "all")
+        wait_for_session(cluster, cluster.europe)
+        directory = getattr(cluster, second_region) / "directory"
+        with contextlib.suppress(OSError):
+            with open(directory / "upload.tmp", "a") as file:
+                file.write("second")
+            (directory / "upload.tmp").rename(directory / "upload")
+        if (content := (cluster.west / "directory/upload").read_text()) not in ("old", "first,second"):
+            raise PromiseBroken("the old content or both parts", repr(content))
+
+
 def read_tree(root: Path) -> dict[str, bytes]:
     """Returns the content of each file below root. It raises PromiseBroken if a listed name cannot be read."""
 
