@@ -23,7 +23,21 @@
 - **Fix.** `checkLostCreate`. The daemon remembers the name in memory, and no read shows it. Unlike the marks of version 4, the refusal leaves nothing behind, so a second attempt works.
 - **Changed tests.** A program that saw the error and starts again by an append makes the same calls, so it gets one more `EIO`. `lost_create_leaves_no_file` and
   `TestNoChangeSucceedsOnALostCreate` required that first append to succeed. They now require it to fail, and the second to succeed.
-- **Open.** Another mount, or the next daemon, does not know the name: `creates/ignored_write_error_publishes_a_part_elsewhere`. A mount that is cut off cannot tell the others, so only turning acceptance off closes that.
+- **After a daemon restart,** the name was forgotten. The slot of the lost file now keeps a hash of it until a create has been refused. A create that has committed after all refuses nothing, since its file has the mark.
+  `lost_create_leaves_no_file` required the first append after the restart to succeed, and now requires one `EIO` there too. That costs 8 bytes per slot, and a hash per accepted create.
+- **Open.** Another mount does not know the name: `creates/ignored_write_error_publishes_a_part_elsewhere`. A mount that is cut off cannot tell the others, so only turning acceptance off closes that.
+
+### The attempt for other mounts
+
+[The patch](bug-ignored-error-publishes-a-part.patch) applies to 99b50fae. After the heal, the mark of the lost file carries its name, and the shard marks the file that continues it, as version 4 did.
+
+| Script, one run each | Result with the patch |
+|---|---|
+| `ignored_write_error_publishes_a_part_elsewhere` | Passes |
+| `lost_create_leaves_no_file` | Fails: a program that has seen the error and starts again gets `EIO` from `rename`, until it truncates or removes its complete file |
+
+It was not merged. It trades an error of programs that ignore `fclose` for one of correct programs, and by reasoning still misses a `rename` before the heal. Refusing one create on any mount instead would allow the retry,
+but fail an `open` on a healthy mount, such as the next append to a log, at any later time.
 
 ## Tests and cost
 

@@ -26,3 +26,17 @@ The read must succeed, and nothing ties the save to it. Removing the incomplete 
 
 So the pattern stays, although it is a guess about the caller. Without it, plain `cp`, PHP and Python would replace the saved file too.
 It was not extended to `ftruncate` and `unlink`: that would refuse more unrelated calls, and still miss rsync.
+
+## Changing the file instead of its readers
+
+These were checked against the promises, and not built. Each acts on a file that was created and never saved, and that no other session has opened or changed.
+
+| Design | Why not |
+|---|---|
+| One conditional entry removes or renames the file | No acknowledged save disappears, but promise 7 breaks. Both scripts create with `O_EXCL`, which is durable when it returns. A lock file or a claimed job whose content was lost would get a second winner while the first still runs |
+| The same, without `O_EXCL` | The create is durable by its first successful write. A program that ignores `close` and appends the next part would create an unmarked file, and [publish that part](lost-creates.md), where its `rename` fails today |
+| The first write to an empty file waits for its commit | It would pass both scripts, which write once, and protect no file of two writes |
+| Every write before the first save waits for its commit | Nothing can then be lost unseen, but a new file grows by one write per round trip |
+
+One design remains untried: do not lose the writes. The supervisor would hold the buffers of such a file, and the next session would commit them if no other one has changed it.
+That makes the copy complete after a daemon's death or a partition. It does not help after a full volume, or a program that ignores a failed `write`.

@@ -11,8 +11,16 @@
 
 ## Open: `close` raises the ctime of a delayed create
 
-`programs/close_changes_time_of_delayed_create` is expected to fail. It is the price of [the shard's clock](bug-delayed-change-keeps-old-time.md), and neither alternative was built.
+`programs/close_changes_time_of_delayed_create` is expected to fail. It is the price of [the shard's clock](bug-delayed-change-keeps-old-time.md).
 Keeping the ctime of the `open` makes incremental backups skip the file for good, which is worse. Waiting for the create in `fstat` adds a round trip to most creates, because most programs call `fstat` next.
+
+[That wait was built](bug-close-changes-time-of-create.patch), on 99b50fae, also for the truncation of an `open`. The script then passes 5 of 5. It was not merged, because it costs the single round trip of every such save,
+for a ctime that changes only if nothing is written. These are medians of 15 calls of Python's `write_bytes` with 2,000 bytes, at round trips of 200 ms, in one run on a busy machine.
+
+| Save | Without the patch | With it |
+|---|---|---|
+| New file | 214 ms | 418 ms |
+| Overwrite | 260 ms | 421 ms |
 
 No rule gives all three of these: `fstat` answers without a round trip; `close` keeps that ctime; the ctime is no earlier than another region's last listing without the file.
 The mount answers `fstat` before it can know whether its links are down, so it shows the same ctime for every delay, and some delay exceeds any fixed lead.

@@ -42,6 +42,10 @@ func (handler *handler) createFile(input *fuse.CreateIn, name string, out *fuse.
 		handle, entry, err = handler.inodes.Create(handler.withCaller(&input.InHeader), directory, name, flags, getNewInode(&input.InHeader, input.Mode))
 		return entry, err
 	})
+	if status == fuse.EIO {
+		// If a lost create has caused the error, the next daemon must not report it again.
+		handler.files.settleFiles(handler.isCommittedOrMarkedLost)
+	}
 	if !status.Ok() {
 		return status
 	}

@@ -2,7 +2,7 @@
 Meanwhile east treats each directory differently; see change_directories. Two of the files are on a mount with --subdir and on a tenant's mount.
 Expected: every write fails, since its create is not durable (promise 7). After the heal, and after a restart of the daemon, all mounts
 read the same tree, which has only east's files. `kivo sync --delete` copies that tree. Each upload can then be repeated by an append and a rename,
-after one refused append where the daemon still knows the lost create.
+after one refused append where the name and its directory are still those of the lost create.
 The control has no partition, so each write succeeds and each file exists.
 """
 
@@ -105,8 +105,8 @@ def check(is_control: bool) -> None:
         require_tree(expected, site, cluster.scratch / "copy")
 
         cluster.run_kivo("quota", "set", "/site/quota", "--files", "1000")
-        # A mount remembers a lost create while its daemon and its directory last.
-        refusals = [not is_control and name == "tenant/spool" for name in DIRECTORIES]
+        # A mount remembers a lost create while its directory lasts, also across a restart of its daemon.
+        refusals = [not is_control and name in ("untouched", "other_removal", "quota", "tenant/spool") for name in DIRECTORIES]
         list(ThreadPoolExecutor(len(paths)).map(repeat_upload, paths, refusals))
         for name in DIRECTORIES:
             expected[f"{name}/published"] = expected.pop(f"{name}/part1", b"") + b"again"
