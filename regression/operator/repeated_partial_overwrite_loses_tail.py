@@ -1,6 +1,7 @@
 """In a full tenant, a descriptor that has written its file cannot replace the file's tail.
 
 Trigger: the limit is below the usage. A program updates a header, truncates the file after it, and 5 s later writes as many bytes as it has removed.
+It does so again without the wait, with posix_fallocate, and across a restart of the daemon.
 Promise: a quota refuses only growth, so an overwrite of the same size succeeds.
 Expected: the file has its previous size. With --control, the truncation precedes the update of the header.
 """
@@ -21,16 +22,22 @@ def check(is_control: bool) -> None:
         (directory / "image").write_bytes(b"o" * FILE_SIZE)
         (directory / "archive").write_bytes(b"a" * (3 * FILE_SIZE))
         cluster.run_kivo("quota", "set", "/blog", "--size", "8MiB")
-        with contextlib.suppress(OSError), open(directory / "image", "r+b", buffering=0) as file:
-            if is_control:
-                file.truncate(len(HEADER))
-            file.write(HEADER)
-            file.truncate()
-            os.fsync(file.fileno())
-            time.sleep(5)  # The shard gives up the freed share.
-            file.write(bytes(FILE_SIZE - len(HEADER)))
-        if (size := (cluster.west / "blog/image").stat().st_size) != FILE_SIZE:
-            raise PromiseBroken(f"an overwrite that leaves {FILE_SIZE} bytes", f"{size} bytes")
+        steps_before_write = {
+            "wait": lambda descriptor: (os.fsync(descriptor), time.sleep(5)),  # The shard gives up the freed share.
+            "buffered": lambda descriptor: None,
+            "allocation": lambda descriptor: os.posix_fallocate(descriptor, 0, FILE_SIZE),
+            "restart": lambda descriptor: (os.fsync(descriptor), cluster.restart_daemon("east-0")),
+        }
+        for name, run_step in steps_before_write.items():
+            with contextlib.suppress(OSError), open(directory / "image", "r+b", buffering=0) as file:
+                if is_control:
+                    file.truncate(len(HEADER))
+                file.write(HEADER)
+                file.truncate()
+                run_step(file.fileno())
+                file.write(bytes(FILE_SIZE - len(HEADER)))
+            if (size := (cluster.west / "blog/image").stat().st_size) != FILE_SIZE:
+                raise PromiseBroken(f"an overwrite that leaves {FILE_SIZE} bytes ({name})", f"{size} bytes")
 
 
 run_script(check)
