@@ -40,8 +40,12 @@ func (descriptor *Descriptor) NoteRead(overlay *Overlay, isCached bool) {
 func (descriptor *Descriptor) NoteCachedChanges() {
 	descriptor.file.mu.Lock()
 	defer descriptor.file.mu.Unlock()
-	if last := descriptor.file.getLastLocked(); last != nil {
-		last.readers.isCached = true
+	for _, unfinished := range slices.Backward(descriptor.file.queue.Commits()) {
+		// The refusal of a call that waits for its commit loses nothing.
+		if unfinished.IsBuffered {
+			unfinished.readers.isCached = true
+			return
+		}
 	}
 }
 
