@@ -36,3 +36,20 @@ func TestRecallDoesNotSplitWriteFile(t *testing.T) {
 		writers.Wait()
 	})
 }
+
+func TestWriteFileCallsOfOneClientDoNotMix(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		file := &versionedFile{name: "page"}
+		writer, reader := connectClient(t, cluster, "east"), connectClient(t, cluster, "east")
+		writer.save(file.name, file.generateVersion(0))
+		for round := 0; round < 150 && !t.Failed(); round++ {
+			var writers sync.WaitGroup
+			for version := range uint64(12) {
+				content := file.generateVersion(version)
+				writers.Go(func() { assert.NoError(t, writer.WriteFile(t.Context(), file.name, content, 0o644)) })
+			}
+			writers.Wait()
+			assert.NoError(t, file.verifyRead(t, reader))
+		}
+	})
+}

@@ -14,7 +14,7 @@
 - **Rejected by reasoning.** A larger batch joins only every second round. A shorter wait for dead mounts [loses open files](bug-departed-mount-delays-free-space.md).
   A new batch every 2 s could fill the 4,096 streams of the connection that also relays renewals, so batches are spaced by their number, and a node has at most 1,024 calls.
 - **Tests.** `TestEachRoundCoversEveryEarlierOrphan`, `TestOnlyLaterSessionsWithoutInheritanceAreExemptFromARound` and `TestFullRoundTakesNoFurtherCandidates`.
-  The original script, `scripts/limits/killed_mounts_starve_inode_collection.py`, is too long for CI. It passed after 100 s (one run, at a load average over 100).
+  The original script, `stress/killed_mounts_starve_inode_collection`, is too long for CI. It passed after 100 s (one run, at a load average over 100).
 - **Measured** (one run, load average 300). `kivo bench save-shared --api --delete 1 --rate 500 --size 5KiB --duration 270s` deleted 1,480 files per second of one directory, each with a chunk,
   while a mount was killed every 15 s. The orphans rose to 142,000 during an overload of the host, and were back at 62,000 before the load ended. The chunks followed them within 17,000, and both were gone 45 s after the load.
 - **Cost.** A shard's leader keeps 32 bytes for each waiting orphan. Until the upgrade is finalized, and for programs of the Go API without `InheritsNoFiles`, a round can still take 120 s.

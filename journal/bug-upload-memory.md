@@ -10,7 +10,7 @@
   So a sender that delivers nothing of an admitted batch for 1 to 2 s loses its connection, if others wait.
 - **Rejected by reasoning.** A shorter queue refuses more chunks, which their senders then send across regions. Credits need a round trip, and mounts of version 4 would ignore them.
 - **Tests.** `TestReceivedUploadsCountTowardsABudget`, `TestRefusedBatchKeepsItsStream` and `TestStalledSenderLosesItsMemoryToOthers`. The original script,
-  `scripts/limits/upload_surge_exceeds_node_memory.py`, needs 30 GB. Its node reached 2,336 MiB before the fix and 1,042 MiB with it (one run each, load average 300).
+  `stress/upload_surge_exceeds_node_memory`, needs 30 GB. Its node reached 2,336 MiB before the fix and 1,042 MiB with it (one run each, load average 300).
   With `--cap`, which sets `RLIMIT_DATA` to the stated size, the node died before the fix, and reached 1,064 MiB with it. A control group's limit was not tried.
 - **Not covered.** The waiting bytes are in the kernel's socket buffers, which `tcp_mem` bounds and a container's limit includes. The batches that other nodes forward are bounded
   only by their streams, at about 41 MiB for each peer.
