@@ -8,6 +8,6 @@
 - **Fix.** Each position caches its depth and whether its path is certain, until a directory with subdirectories changes (`dentry/path_summary.go`). At most 8 watches below level 64 are in progress.
   The shard's searches use a `ChainCondenser`, which visits each directory once. Apply's results do not change.
 - **Tests.** `TestPathsOfAllAncestorsTakeOneWalk`, `TestPathSummariesFollowRandomChanges` and `TestCondensedChainsKeepOwnersAndMatchesAndVisitEachDirectoryOnce` count work instead of timing it. None covers the limit of 8.
-  The tester's script takes 3 minutes, and is `regression/stress/deep_tree_walk_stalls_mount.py` in 99b50fae. It failed there in one run of one. With the fix it passed 5 of 5 at load averages above 200;
+  The tester's script takes 3 minutes, and is `stress/deep_tree_walk_stalls_mount` in `full_size.txt`. It failed on 99b50fae in one run of one. With the fix it passed 5 of 5 at load averages above 200;
   in the three runs whose logs were read, the longest save took 1.5 to 2.4 s. The parts were not timed separately, and neither was the rename.
 - **Cost** (reasoned). 32 bytes per directory position. Deep directories get their watches later, and all wait if 8 of them are in a stopped shard. One request still costs the shard time in proportion to its depth.
