@@ -1,6 +1,6 @@
 # Deletions under a snapshot exhausted the disks
 
-- **Found by** an independent test of the nodes. A test of limits saw the same copies take a node from 0.9 to 3 GiB of memory.
+- **Found by** an independent test of the nodes. A test of limits saw such a collection take a node from 0.9 to 3 GiB of memory. The bound on a command below should end that, but it was not measured again.
 - **Symptom.** The files of a full volume with a snapshot were deleted. The disks reached 0 bytes, flushes failed, and apply stalled in all shards.
 - **Cause.** Collection copied each row to the history, 128 inodes per command and without a check of space. The old rows go only by a compaction,
   which ran only for a shard that fitted in the free space. Truncations and attribute changes copy rows too.
