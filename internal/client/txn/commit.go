@@ -144,9 +144,7 @@ func combineVotes(votes []vote) (outcome, error) {
 		case errno == 0:
 			combined.inodes = append(combined.inodes, vote.result.Inodes...)
 		case isRepeatable(vote.result.TenantConflict):
-			if conflict = errConflict; combined.tenantConflict == nil || vote.result.TenantConflict.DirectoryTenant != nil {
-				combined.tenantConflict = vote.result.TenantConflict
-			}
+			conflict, combined.tenantConflict = errConflict, mergeTenantConflicts(combined.tenantConflict, vote.result.TenantConflict)
 		case errno != syscall.EAGAIN:
 			// Another shard's errno says nothing about a path that does not exist.
 			if !errors.Is(failure, syscall.ENOENT) {

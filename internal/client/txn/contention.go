@@ -34,6 +34,8 @@ type contention struct {
 	tenant *uint64
 	// hasCrossedBoundary is set if the last attempt in several shards was refused at the boundary of a tenant.
 	hasCrossedBoundary bool
+	// crossingCount is the number of successive attempts whose operands were on both sides of a changing tenant's boundary.
+	crossingCount int
 	// hasCommittedGuardedChanges is set once commitBeforeRemovals has covered the changes that precede the operation.
 	hasCommittedGuardedChanges bool
 }
@@ -72,7 +74,7 @@ func (state *contention) hold(id *metapb.TransactionID, shards ...volume.ShardID
 func (state *contention) escalate(ctx context.Context, view *view, failed *metapb.Transaction, result outcome) (err error) {
 	view.addObservations(result.observed)
 	if result.tenantConflict != nil {
-		return state.resolveTenantConflict(ctx, result.tenantConflict)
+		return state.resolveTenantConflict(ctx, failed, result.tenantConflict)
 	}
 	contendedShards := result.reservedShards
 	if len(result.observed) > 0 {

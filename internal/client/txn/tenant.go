@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,6 +32,18 @@ func isRepeatable(conflict *metapb.TenantConflict) bool {
 	return conflict != nil && (conflict.DirectoryTenant != nil || conflict.IsTransient)
 }
 
+// mergeTenantConflicts returns what two votes report together. first may be nil.
+func mergeTenantConflicts(first, second *metapb.TenantConflict) *metapb.TenantConflict {
+	if first == nil {
+		return second
+	}
+	return &metapb.TenantConflict{
+		DirectoryTenant: cmp.Or(second.DirectoryTenant, first.DirectoryTenant),
+		IsTransient:     first.IsTransient || second.IsTransient,
+		ChangingTenant:  cmp.Or(first.ChangingTenant, second.ChangingTenant),
+	}
+}
+
 // needsBoundaryConfirmation reports whether err, the result of votes, is a refusal at a tenant's boundary that the previous attempt did not get.
 // Shards vote at different times, so one can see an active tenant, and the other the same tree before its creation or after its deletion.
 func (state *contention) needsBoundaryConfirmation(votes []vote, err error) bool {
@@ -40,14 +53,22 @@ func (state *contention) needsBoundaryConfirmation(votes []vote, err error) bool
 	return state.hasCrossedBoundary && !isRepeated
 }
 
-// resolveTenantConflict prepares the attempt after a repeatable conflict.
-func (state *contention) resolveTenantConflict(ctx context.Context, conflict *metapb.TenantConflict) error {
+// resolveTenantConflict prepares the attempt after a repeatable conflict of failed.
+func (state *contention) resolveTenantConflict(ctx context.Context, failed *metapb.Transaction, conflict *metapb.TenantConflict) error {
 	state.releaseReservation()
 	isFirstReport := conflict.DirectoryTenant != nil && state.tenant == nil
 	if conflict.DirectoryTenant != nil {
 		state.tenant = conflict.DirectoryTenant
 	}
-	if !isFirstReport && wait.Sleep(ctx, assignmentRetryDelay) != nil {
+	if isFirstReport {
+		return nil
+	}
+	if conflict.ChangingTenant != 0 {
+		if err := state.labelOperands(ctx, failed, conflict.ChangingTenant); err != nil {
+			return err
+		}
+	}
+	if wait.Sleep(ctx, assignmentRetryDelay) != nil {
 		return ctx.Err()
 	}
 	return nil

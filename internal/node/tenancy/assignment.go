@@ -22,8 +22,20 @@ type assignment struct {
 	inodes []uint64
 	pages  []*metapb.AssignmentPage
 	// conflict is the first result that fails the assignment.
-	conflict   *metapb.AssignmentResult
-	isFinished bool
+	conflict *metapb.AssignmentResult
+	// lastScan and previousScan sum up the results of all shards.
+	lastScan, previousScan scanSummary
+}
+
+type scanSummary struct {
+	isFinished          bool
+	requestedLabelCount uint64
+}
+
+// isFinished needs two scans, because shards answer at different times, and a client can label a directory in one that has answered.
+// If no client did between them, there was a moment at which no shard had a directory left, and so every inode had its label.
+func (current *assignment) isFinished() bool {
+	return current.lastScan.isFinished && current.lastScan == current.previousScan
 }
 
 // advanceAssignments labels the pending inodes, and then scans in every shard.
@@ -52,7 +64,7 @@ func (c *Coordinator) advanceAssignments(ctx context.Context, registry *controlp
 		if current.conflict != nil {
 			transition.State, transition.Failure = access.Deleting, c.describeConflict(ctx, registry, current)
 		}
-		if current.conflict != nil || current.isFinished {
+		if current.conflict != nil || current.isFinished() {
 			transitions = append(transitions, transition)
 		}
 	}
@@ -99,10 +111,11 @@ func (c *Coordinator) executeSteps(
 	}
 	for shard, command := range commands {
 		for index, step := range command.Steps {
-			if current := owners[shard][index]; step.Scans {
-				current.pages, current.isFinished = nil, true
-			} else {
+			// A scan has a step in every shard.
+			if current := owners[shard][index]; !step.Scans {
 				current.inodes = nil
+			} else if shard == 0 {
+				current.pages, current.previousScan, current.lastScan = nil, current.lastScan, scanSummary{isFinished: true}
 			}
 		}
 	}
@@ -115,7 +128,8 @@ func (c *Coordinator) executeSteps(
 }
 
 func (current *assignment) recordResult(result *metapb.AssignmentResult, shardCount int) {
-	current.isFinished = current.isFinished && result.IsFinished
+	current.lastScan.isFinished = current.lastScan.isFinished && result.IsFinished
+	current.lastScan.requestedLabelCount += result.RequestedLabelCount
 	current.inodes, current.pages = append(current.inodes, result.UndecidedInodes...), append(current.pages, result.Pages...)
 	for _, page := range result.Pages {
 		current.inodes = append(current.inodes, page.RemoteInodes...)

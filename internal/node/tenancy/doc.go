@@ -12,7 +12,7 @@
 // # Labels
 //
 // create labels the tree from the top down, and goes on if the command is interrupted or a node fails. Meanwhile a rename or link
-// waits until the labels have reached both of its ends. Other calls do not wait. delete takes the same short time for any tree.
+// first labels both of its ends and their ancestors, at one commit each. Other calls do not wait. delete takes the same short time for any tree.
 //
 // # Checks of a tenant's requests
 //

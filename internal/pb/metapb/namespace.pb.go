@@ -838,6 +838,7 @@ type NamespaceOperation struct {
 	//	*NamespaceOperation_NoSpace
 	//	*NamespaceOperation_KeepAlive
 	//	*NamespaceOperation_Refusal
+	//	*NamespaceOperation_LabelInode
 	Kind          isNamespaceOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -961,6 +962,15 @@ func (x *NamespaceOperation) GetRefusal() uint32 {
 	return 0
 }
 
+func (x *NamespaceOperation) GetLabelInode() *LabelInode {
+	if x != nil {
+		if x, ok := x.Kind.(*NamespaceOperation_LabelInode); ok {
+			return x.LabelInode
+		}
+	}
+	return nil
+}
+
 type isNamespaceOperation_Kind interface {
 	isNamespaceOperation_Kind()
 }
@@ -1003,6 +1013,11 @@ type NamespaceOperation_Refusal struct {
 	Refusal uint32 `protobuf:"varint,50,opt,name=refusal,proto3,oneof"`
 }
 
+type NamespaceOperation_LabelInode struct {
+	// Needs cluster version 5.
+	LabelInode *LabelInode `protobuf:"bytes,51,opt,name=label_inode,json=labelInode,proto3,oneof"`
+}
+
 func (*NamespaceOperation_Write) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_ConfirmUpload) isNamespaceOperation_Kind() {}
@@ -1021,6 +1036,70 @@ func (*NamespaceOperation_KeepAlive) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_Refusal) isNamespaceOperation_Kind() {}
 
+func (*NamespaceOperation_LabelInode) isNamespaceOperation_Kind() {}
+
+// LabelInode gives an inode the label of a tenant that is being created, ahead of the scan of its directory.
+// The client has read that label from parent. The operation fails with EAGAIN unless that is the inode's parent.
+type LabelInode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Parent        uint64                 `protobuf:"fixed64,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Tenant        uint64                 `protobuf:"fixed64,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelInode) Reset() {
+	*x = LabelInode{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelInode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelInode) ProtoMessage() {}
+
+func (x *LabelInode) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelInode.ProtoReflect.Descriptor instead.
+func (*LabelInode) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LabelInode) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *LabelInode) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *LabelInode) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
 // KeepAlive restarts the time after which recovery decides the session's intents with these numbers.
 type KeepAlive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1031,7 +1110,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1122,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1135,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeepAlive) GetNumbers() []uint64 {
@@ -1075,7 +1154,7 @@ type NoSpace struct {
 
 func (x *NoSpace) Reset() {
 	*x = NoSpace{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1166,7 @@ func (x *NoSpace) String() string {
 func (*NoSpace) ProtoMessage() {}
 
 func (x *NoSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1179,7 @@ func (x *NoSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoSpace.ProtoReflect.Descriptor instead.
 func (*NoSpace) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 // Write changes one inode. Its parts apply atomically, in field order. Times
@@ -1154,7 +1233,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1245,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1258,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Write) GetInode() uint64 {
@@ -1312,7 +1391,7 @@ type RefillRange struct {
 
 func (x *RefillRange) Reset() {
 	*x = RefillRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1403,7 @@ func (x *RefillRange) String() string {
 func (*RefillRange) ProtoMessage() {}
 
 func (x *RefillRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1416,7 @@ func (x *RefillRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillRange.ProtoReflect.Descriptor instead.
 func (*RefillRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RefillRange) GetStart() uint64 {
@@ -1386,7 +1465,7 @@ type WriterUpdate struct {
 
 func (x *WriterUpdate) Reset() {
 	*x = WriterUpdate{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1477,7 @@ func (x *WriterUpdate) String() string {
 func (*WriterUpdate) ProtoMessage() {}
 
 func (x *WriterUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1490,7 @@ func (x *WriterUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterUpdate.ProtoReflect.Descriptor instead.
 func (*WriterUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriterUpdate) GetId() uint64 {
@@ -1502,7 +1581,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1593,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1606,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Writer) GetId() uint64 {
@@ -1580,7 +1659,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1671,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1684,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Allocation) GetStart() uint64 {
@@ -1674,7 +1753,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1765,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1778,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1815,7 +1894,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1906,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1919,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Caller) GetUid() uint32 {
@@ -1887,7 +1966,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1978,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1991,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -1994,7 +2073,7 @@ type GroupSet struct {
 
 func (x *GroupSet) Reset() {
 	*x = GroupSet{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2085,7 @@ func (x *GroupSet) String() string {
 func (*GroupSet) ProtoMessage() {}
 
 func (x *GroupSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2098,7 @@ func (x *GroupSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSet.ProtoReflect.Descriptor instead.
 func (*GroupSet) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupSet) GetIds() []uint32 {
@@ -2044,7 +2123,7 @@ type ConfirmUpload struct {
 
 func (x *ConfirmUpload) Reset() {
 	*x = ConfirmUpload{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2135,7 @@ func (x *ConfirmUpload) String() string {
 func (*ConfirmUpload) ProtoMessage() {}
 
 func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2148,7 @@ func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpload.ProtoReflect.Descriptor instead.
 func (*ConfirmUpload) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmUpload) GetInode() uint64 {
@@ -2108,7 +2187,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2199,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2212,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetXattr) GetInode() uint64 {
@@ -2214,7 +2293,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2305,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2318,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Transaction) GetId() *TransactionID {
@@ -2345,7 +2424,7 @@ type GroupInheritance struct {
 
 func (x *GroupInheritance) Reset() {
 	*x = GroupInheritance{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2436,7 @@ func (x *GroupInheritance) String() string {
 func (*GroupInheritance) ProtoMessage() {}
 
 func (x *GroupInheritance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2449,7 @@ func (x *GroupInheritance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInheritance.ProtoReflect.Descriptor instead.
 func (*GroupInheritance) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupInheritance) GetIsSetGroupId() bool {
@@ -2398,7 +2477,7 @@ type PathCheck struct {
 
 func (x *PathCheck) Reset() {
 	*x = PathCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2489,7 @@ func (x *PathCheck) String() string {
 func (*PathCheck) ProtoMessage() {}
 
 func (x *PathCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2502,7 @@ func (x *PathCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathCheck.ProtoReflect.Descriptor instead.
 func (*PathCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PathCheck) GetDirectory() uint64 {
@@ -2458,7 +2537,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2549,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2562,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -2523,7 +2602,7 @@ type EntryStep struct {
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2614,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2627,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -2610,7 +2689,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2701,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2714,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -2663,7 +2742,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2754,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2767,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -2719,7 +2798,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2810,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2823,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
@@ -2775,7 +2854,7 @@ type ObservedEntry struct {
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2866,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2879,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -2857,7 +2936,7 @@ type NamespaceResult struct {
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2948,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2961,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -2972,7 +3051,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3063,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3076,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -3018,7 +3097,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3109,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3122,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -3076,7 +3155,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3167,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3180,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -3163,7 +3242,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3254,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3267,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -3268,7 +3347,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3359,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3372,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -3378,7 +3457,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3469,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3482,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -3455,7 +3534,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3546,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3559,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -3572,7 +3651,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3663,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3676,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -3628,7 +3707,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3719,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3732,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -3697,7 +3776,7 @@ type Rewrite struct {
 
 func (x *Rewrite) Reset() {
 	*x = Rewrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3788,7 @@ func (x *Rewrite) String() string {
 func (*Rewrite) ProtoMessage() {}
 
 func (x *Rewrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3801,7 @@ func (x *Rewrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewrite.ProtoReflect.Descriptor instead.
 func (*Rewrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Rewrite) GetInode() uint64 {
@@ -3760,7 +3839,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3772,7 +3851,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3785,7 +3864,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Survey) GetItem() *QueueItem {
@@ -3822,7 +3901,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3913,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +3926,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -3926,7 +4005,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4017,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4030,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -4145,7 +4224,7 @@ type SizeReservation struct {
 
 func (x *SizeReservation) Reset() {
 	*x = SizeReservation{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4157,7 +4236,7 @@ func (x *SizeReservation) String() string {
 func (*SizeReservation) ProtoMessage() {}
 
 func (x *SizeReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4170,7 +4249,7 @@ func (x *SizeReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeReservation.ProtoReflect.Descriptor instead.
 func (*SizeReservation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SizeReservation) GetSession() uint64 {
@@ -4212,7 +4291,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4303,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4316,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -4285,7 +4364,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4297,7 +4376,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4310,7 +4389,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -4388,7 +4467,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4479,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4492,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -4452,7 +4531,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4464,7 +4543,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4477,7 +4556,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{47}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -4530,7 +4609,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4621,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4634,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{48}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -4609,7 +4688,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4700,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4713,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{49}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Waiter) GetPosition() uint64 {
@@ -4686,7 +4765,7 @@ type Claimant struct {
 
 func (x *Claimant) Reset() {
 	*x = Claimant{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4777,7 @@ func (x *Claimant) String() string {
 func (*Claimant) ProtoMessage() {}
 
 func (x *Claimant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[50]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4790,7 @@ func (x *Claimant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claimant.ProtoReflect.Descriptor instead.
 func (*Claimant) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{50}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Claimant) GetPreparing() *TransactionID {
@@ -4752,7 +4831,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4764,7 +4843,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[51]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4777,7 +4856,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{51}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -4803,7 +4882,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[52]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +4894,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[52]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +4907,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{52}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -4935,7 +5014,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05epoch\x18( \x01(\x04R\x05epoch\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xe0\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9a\x04\n" +
 	"\x12NamespaceOperation\x12(\n" +
 	"\x05write\x18\x01 \x01(\v2\x10.kivo.meta.WriteH\x00R\x05write\x12A\n" +
 	"\x0econfirm_upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadH\x00R\rconfirmUpload\x122\n" +
@@ -4948,8 +5027,15 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\bno_space\x18\x0f \x01(\v2\x12.kivo.meta.NoSpaceH\x00R\anoSpace\x125\n" +
 	"\n" +
 	"keep_alive\x18\x1e \x01(\v2\x14.kivo.meta.KeepAliveH\x00R\tkeepAlive\x12\x1a\n" +
-	"\arefusal\x182 \x01(\rH\x00R\arefusalB\x06\n" +
-	"\x04kind\"%\n" +
+	"\arefusal\x182 \x01(\rH\x00R\arefusal\x128\n" +
+	"\vlabel_inode\x183 \x01(\v2\x15.kivo.meta.LabelInodeH\x00R\n" +
+	"labelInodeB\x06\n" +
+	"\x04kind\"R\n" +
+	"\n" +
+	"LabelInode\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\x06R\x06tenant\"%\n" +
 	"\tKeepAlive\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\t\n" +
 	"\aNoSpace\"\xd5\x06\n" +
@@ -5332,7 +5418,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
@@ -5345,55 +5431,56 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*DirectoryEntry)(nil),         // 8: kivo.meta.DirectoryEntry
 	(*Xattr)(nil),                  // 9: kivo.meta.Xattr
 	(*NamespaceOperation)(nil),     // 10: kivo.meta.NamespaceOperation
-	(*KeepAlive)(nil),              // 11: kivo.meta.KeepAlive
-	(*NoSpace)(nil),                // 12: kivo.meta.NoSpace
-	(*Write)(nil),                  // 13: kivo.meta.Write
-	(*RefillRange)(nil),            // 14: kivo.meta.RefillRange
-	(*WriterUpdate)(nil),           // 15: kivo.meta.WriterUpdate
-	(*Writer)(nil),                 // 16: kivo.meta.Writer
-	(*Allocation)(nil),             // 17: kivo.meta.Allocation
-	(*Create)(nil),                 // 18: kivo.meta.Create
-	(*Caller)(nil),                 // 19: kivo.meta.Caller
-	(*AttributeChange)(nil),        // 20: kivo.meta.AttributeChange
-	(*GroupSet)(nil),               // 21: kivo.meta.GroupSet
-	(*ConfirmUpload)(nil),          // 22: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 23: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 24: kivo.meta.Transaction
-	(*GroupInheritance)(nil),       // 25: kivo.meta.GroupInheritance
-	(*PathCheck)(nil),              // 26: kivo.meta.PathCheck
-	(*TransactionID)(nil),          // 27: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 28: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 29: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 30: kivo.meta.Resolution
-	(*Batch)(nil),                  // 31: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 32: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 33: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 34: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 35: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 36: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 37: kivo.meta.Usage
-	(*QueueItem)(nil),              // 38: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 39: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 40: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 41: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 42: kivo.meta.Merge
-	(*Rewrite)(nil),                // 43: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 44: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 45: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 46: kivo.meta.InodeRecord
-	(*SizeReservation)(nil),        // 47: kivo.meta.SizeReservation
-	(*PendingWrite)(nil),           // 48: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 49: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 50: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 51: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 52: kivo.meta.KeyClaim
-	(*Waiter)(nil),                 // 53: kivo.meta.Waiter
-	(*Claimant)(nil),               // 54: kivo.meta.Claimant
-	(*KeyLock)(nil),                // 55: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 56: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 57: kivo.meta.WriteFence
-	(*TenantConflict)(nil),         // 58: kivo.meta.TenantConflict
-	(*LastWrite)(nil),              // 59: kivo.meta.LastWrite
+	(*LabelInode)(nil),             // 11: kivo.meta.LabelInode
+	(*KeepAlive)(nil),              // 12: kivo.meta.KeepAlive
+	(*NoSpace)(nil),                // 13: kivo.meta.NoSpace
+	(*Write)(nil),                  // 14: kivo.meta.Write
+	(*RefillRange)(nil),            // 15: kivo.meta.RefillRange
+	(*WriterUpdate)(nil),           // 16: kivo.meta.WriterUpdate
+	(*Writer)(nil),                 // 17: kivo.meta.Writer
+	(*Allocation)(nil),             // 18: kivo.meta.Allocation
+	(*Create)(nil),                 // 19: kivo.meta.Create
+	(*Caller)(nil),                 // 20: kivo.meta.Caller
+	(*AttributeChange)(nil),        // 21: kivo.meta.AttributeChange
+	(*GroupSet)(nil),               // 22: kivo.meta.GroupSet
+	(*ConfirmUpload)(nil),          // 23: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 24: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 25: kivo.meta.Transaction
+	(*GroupInheritance)(nil),       // 26: kivo.meta.GroupInheritance
+	(*PathCheck)(nil),              // 27: kivo.meta.PathCheck
+	(*TransactionID)(nil),          // 28: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 29: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 30: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 31: kivo.meta.Resolution
+	(*Batch)(nil),                  // 32: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 33: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 34: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 35: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 36: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 37: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 38: kivo.meta.Usage
+	(*QueueItem)(nil),              // 39: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 40: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 41: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 42: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 43: kivo.meta.Merge
+	(*Rewrite)(nil),                // 44: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 45: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 46: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 47: kivo.meta.InodeRecord
+	(*SizeReservation)(nil),        // 48: kivo.meta.SizeReservation
+	(*PendingWrite)(nil),           // 49: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 50: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 51: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 52: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 53: kivo.meta.KeyClaim
+	(*Waiter)(nil),                 // 54: kivo.meta.Waiter
+	(*Claimant)(nil),               // 55: kivo.meta.Claimant
+	(*KeyLock)(nil),                // 56: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 57: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 58: kivo.meta.WriteFence
+	(*TenantConflict)(nil),         // 59: kivo.meta.TenantConflict
+	(*LastWrite)(nil),              // 60: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -5401,102 +5488,103 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
 	6,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
 	0,  // 4: kivo.meta.DirectoryEntry.origin:type_name -> kivo.meta.EntryOrigin
-	13, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	22, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	23, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	24, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	30, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	31, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
-	12, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
-	11, // 12: kivo.meta.NamespaceOperation.keep_alive:type_name -> kivo.meta.KeepAlive
-	18, // 13: kivo.meta.Write.create:type_name -> kivo.meta.Create
-	7,  // 14: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
-	7,  // 15: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	20, // 16: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
-	6,  // 17: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
-	17, // 18: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
-	15, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
-	57, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
-	18, // 21: kivo.meta.Write.lost_create:type_name -> kivo.meta.Create
-	6,  // 22: kivo.meta.Write.abandoned_chunks:type_name -> kivo.meta.ChunkReference
-	14, // 23: kivo.meta.Write.refill:type_name -> kivo.meta.RefillRange
-	19, // 24: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
-	5,  // 25: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	5,  // 26: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	5,  // 27: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	21, // 28: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
-	9,  // 29: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	19, // 30: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	27, // 31: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	28, // 32: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	4,  // 33: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	29, // 34: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	19, // 35: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	26, // 36: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
-	25, // 37: kivo.meta.Transaction.group_inheritance:type_name -> kivo.meta.GroupInheritance
-	27, // 38: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	10, // 39: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	24, // 40: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
-	8,  // 41: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	32, // 42: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	4,  // 43: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	33, // 44: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	58, // 45: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
-	36, // 46: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	4,  // 47: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	9,  // 48: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	7,  // 49: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 50: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	27, // 51: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	6,  // 52: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	39, // 53: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	27, // 54: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	30, // 55: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	41, // 56: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	38, // 57: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	6,  // 58: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	42, // 59: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	43, // 60: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	44, // 61: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	38, // 62: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	6,  // 63: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 64: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	7,  // 65: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	38, // 66: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	38, // 67: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 68: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	4,  // 69: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	39, // 70: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	48, // 71: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	59, // 72: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	59, // 73: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	59, // 74: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	16, // 75: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	59, // 76: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
-	47, // 77: kivo.meta.InodeRecord.reservations:type_name -> kivo.meta.SizeReservation
-	5,  // 78: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	39, // 79: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	50, // 80: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	39, // 81: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	16, // 82: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	7,  // 83: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 84: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	24, // 85: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	5,  // 86: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	52, // 87: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	52, // 88: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
-	54, // 89: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
-	3,  // 90: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
-	27, // 91: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
-	56, // 92: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	27, // 93: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	35, // 94: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	34, // 95: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	95, // [95:96] is the sub-list for method output_type
-	94, // [94:95] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	14, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
+	23, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	24, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	25, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	31, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	32, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	13, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
+	12, // 12: kivo.meta.NamespaceOperation.keep_alive:type_name -> kivo.meta.KeepAlive
+	11, // 13: kivo.meta.NamespaceOperation.label_inode:type_name -> kivo.meta.LabelInode
+	19, // 14: kivo.meta.Write.create:type_name -> kivo.meta.Create
+	7,  // 15: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
+	7,  // 16: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
+	21, // 17: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	6,  // 18: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
+	18, // 19: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
+	16, // 20: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
+	58, // 21: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	19, // 22: kivo.meta.Write.lost_create:type_name -> kivo.meta.Create
+	6,  // 23: kivo.meta.Write.abandoned_chunks:type_name -> kivo.meta.ChunkReference
+	15, // 24: kivo.meta.Write.refill:type_name -> kivo.meta.RefillRange
+	20, // 25: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
+	5,  // 26: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	5,  // 27: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	5,  // 28: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	22, // 29: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
+	9,  // 30: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	20, // 31: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	28, // 32: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	29, // 33: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	4,  // 34: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	30, // 35: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	20, // 36: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	27, // 37: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	26, // 38: kivo.meta.Transaction.group_inheritance:type_name -> kivo.meta.GroupInheritance
+	28, // 39: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	10, // 40: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	25, // 41: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	8,  // 42: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	33, // 43: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	4,  // 44: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	34, // 45: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	59, // 46: kivo.meta.NamespaceResult.tenant_conflict:type_name -> kivo.meta.TenantConflict
+	37, // 47: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	4,  // 48: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	9,  // 49: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	7,  // 50: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 51: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	28, // 52: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	6,  // 53: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	40, // 54: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	28, // 55: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	31, // 56: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	42, // 57: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	39, // 58: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	6,  // 59: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	43, // 60: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	44, // 61: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	45, // 62: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	39, // 63: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	6,  // 64: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 65: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	7,  // 66: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	39, // 67: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	39, // 68: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 69: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	4,  // 70: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	40, // 71: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	49, // 72: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	60, // 73: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	60, // 74: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	60, // 75: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	17, // 76: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
+	60, // 77: kivo.meta.InodeRecord.sole_writer:type_name -> kivo.meta.LastWrite
+	48, // 78: kivo.meta.InodeRecord.reservations:type_name -> kivo.meta.SizeReservation
+	5,  // 79: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	40, // 80: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	51, // 81: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	40, // 82: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	17, // 83: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	7,  // 84: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 85: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	25, // 86: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	5,  // 87: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	53, // 88: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	53, // 89: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	55, // 90: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	3,  // 91: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
+	28, // 92: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	57, // 93: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	28, // 94: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	36, // 95: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	35, // 96: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	96, // [96:97] is the sub-list for method output_type
+	95, // [95:96] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -5516,17 +5604,18 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		(*NamespaceOperation_NoSpace)(nil),
 		(*NamespaceOperation_KeepAlive)(nil),
 		(*NamespaceOperation_Refusal)(nil),
+		(*NamespaceOperation_LabelInode)(nil),
 	}
-	file_internal_pb_metapb_namespace_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[45].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

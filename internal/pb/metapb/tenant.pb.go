@@ -193,9 +193,11 @@ type TenantRow struct {
 	ByteDemand  uint64 `protobuf:"varint,4,opt,name=byte_demand,json=byteDemand,proto3" json:"byte_demand,omitempty"`
 	InodeDemand uint64 `protobuf:"varint,5,opt,name=inode_demand,json=inodeDemand,proto3" json:"inode_demand,omitempty"`
 	// The log index of the last change.
-	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// The number of labels that LabelInode has set. Since cluster version 5.
+	RequestedLabelCount uint64 `protobuf:"varint,7,opt,name=requested_label_count,json=requestedLabelCount,proto3" json:"requested_label_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TenantRow) Reset() {
@@ -266,6 +268,13 @@ func (x *TenantRow) GetInodeDemand() uint64 {
 func (x *TenantRow) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *TenantRow) GetRequestedLabelCount() uint64 {
+	if x != nil {
+		return x.RequestedLabelCount
 	}
 	return 0
 }
@@ -620,8 +629,10 @@ type AssignmentResult struct {
 	ConflictingTenant uint64 `protobuf:"fixed64,5,opt,name=conflicting_tenant,json=conflictingTenant,proto3" json:"conflicting_tenant,omitempty"`
 	// The root is not a linked directory.
 	IsRootMissing bool `protobuf:"varint,6,opt,name=is_root_missing,json=isRootMissing,proto3" json:"is_root_missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// After a scan: TenantRow.requested_label_count.
+	RequestedLabelCount uint64 `protobuf:"varint,7,opt,name=requested_label_count,json=requestedLabelCount,proto3" json:"requested_label_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AssignmentResult) Reset() {
@@ -694,6 +705,13 @@ func (x *AssignmentResult) GetIsRootMissing() bool {
 		return x.IsRootMissing
 	}
 	return false
+}
+
+func (x *AssignmentResult) GetRequestedLabelCount() uint64 {
+	if x != nil {
+		return x.RequestedLabelCount
+	}
+	return 0
 }
 
 type TenantResult struct {
@@ -861,9 +879,11 @@ type TenantConflict struct {
 	// The label of the first entry step's directory, if that is the mismatch. The client repeats the transaction with it.
 	DirectoryTenant *uint64 `protobuf:"fixed64,1,opt,name=directory_tenant,json=directoryTenant,proto3,oneof" json:"directory_tenant,omitempty"`
 	// One of the two tenants is being created or deleted, so the client repeats the transaction later.
-	IsTransient   bool `protobuf:"varint,2,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsTransient bool `protobuf:"varint,2,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"`
+	// That tenant. Since cluster version 5.
+	ChangingTenant uint64 `protobuf:"fixed64,3,opt,name=changing_tenant,json=changingTenant,proto3" json:"changing_tenant,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TenantConflict) Reset() {
@@ -908,6 +928,13 @@ func (x *TenantConflict) GetIsTransient() bool {
 		return x.IsTransient
 	}
 	return false
+}
+
+func (x *TenantConflict) GetChangingTenant() uint64 {
+	if x != nil {
+		return x.ChangingTenant
+	}
+	return 0
 }
 
 // WriteAllowance limits what a client buffers for the files of a tenant that has a limit on bytes.
@@ -1052,7 +1079,7 @@ const file_internal_pb_metapb_tenant_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x18\n" +
 	"\amaximum\x18\x03 \x01(\x04R\amaximum\x12\x16\n" +
-	"\x06excess\x18\x04 \x01(\x04R\x06excess\"\xdc\x01\n" +
+	"\x06excess\x18\x04 \x01(\x04R\x06excess\"\x90\x02\n" +
 	"\tTenantRow\x125\n" +
 	"\bsettings\x18\x01 \x01(\v2\x19.kivo.meta.TenantSettingsR\bsettings\x12\x1d\n" +
 	"\n" +
@@ -1062,7 +1089,8 @@ const file_internal_pb_metapb_tenant_proto_rawDesc = "" +
 	"\vbyte_demand\x18\x04 \x01(\x04R\n" +
 	"byteDemand\x12!\n" +
 	"\finode_demand\x18\x05 \x01(\x04R\vinodeDemand\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"U\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x122\n" +
+	"\x15requested_label_count\x18\a \x01(\x04R\x13requestedLabelCount\"U\n" +
 	"\vTenantFence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1087,7 +1115,7 @@ const file_internal_pb_metapb_tenant_proto_rawDesc = "" +
 	"\x10AssignmentCursor\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"after_name\x18\x02 \x01(\fR\tafterName\"\x93\x02\n" +
+	"after_name\x18\x02 \x01(\fR\tafterName\"\xc7\x02\n" +
 	"\x10AssignmentResult\x12/\n" +
 	"\x05pages\x18\x01 \x03(\v2\x19.kivo.meta.AssignmentPageR\x05pages\x12)\n" +
 	"\x10undecided_inodes\x18\x02 \x03(\x06R\x0fundecidedInodes\x12\x1f\n" +
@@ -1095,7 +1123,8 @@ const file_internal_pb_metapb_tenant_proto_rawDesc = "" +
 	"isFinished\x12+\n" +
 	"\x11conflicting_inode\x18\x04 \x01(\x06R\x10conflictingInode\x12-\n" +
 	"\x12conflicting_tenant\x18\x05 \x01(\x06R\x11conflictingTenant\x12&\n" +
-	"\x0fis_root_missing\x18\x06 \x01(\bR\risRootMissing\"\x8d\x01\n" +
+	"\x0fis_root_missing\x18\x06 \x01(\bR\risRootMissing\x122\n" +
+	"\x15requested_label_count\x18\a \x01(\x04R\x13requestedLabelCount\"\x8d\x01\n" +
 	"\fTenantResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x04rows\x18\x02 \x03(\v2\x14.kivo.meta.TenantRowR\x04rows\x12=\n" +
@@ -1106,10 +1135,11 @@ const file_internal_pb_metapb_tenant_proto_rawDesc = "" +
 	"afterIndex\"6\n" +
 	"\n" +
 	"TenantRows\x12(\n" +
-	"\x04rows\x18\x01 \x03(\v2\x14.kivo.meta.TenantRowR\x04rows\"x\n" +
+	"\x04rows\x18\x01 \x03(\v2\x14.kivo.meta.TenantRowR\x04rows\"\xa1\x01\n" +
 	"\x0eTenantConflict\x12.\n" +
 	"\x10directory_tenant\x18\x01 \x01(\x06H\x00R\x0fdirectoryTenant\x88\x01\x01\x12!\n" +
-	"\fis_transient\x18\x02 \x01(\bR\visTransientB\x13\n" +
+	"\fis_transient\x18\x02 \x01(\bR\visTransient\x12'\n" +
+	"\x0fchanging_tenant\x18\x03 \x01(\x06R\x0echangingTenantB\x13\n" +
 	"\x11_directory_tenant\"\x82\x01\n" +
 	"\x0eWriteAllowance\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x06R\x06tenant\x12\x12\n" +

@@ -73,6 +73,7 @@ func (m *TenantRow) CloneVT() *TenantRow {
 	r.ByteDemand = m.ByteDemand
 	r.InodeDemand = m.InodeDemand
 	r.Index = m.Index
+	r.RequestedLabelCount = m.RequestedLabelCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -229,6 +230,7 @@ func (m *AssignmentResult) CloneVT() *AssignmentResult {
 	r.ConflictingInode = m.ConflictingInode
 	r.ConflictingTenant = m.ConflictingTenant
 	r.IsRootMissing = m.IsRootMissing
+	r.RequestedLabelCount = m.RequestedLabelCount
 	if rhs := m.Pages; rhs != nil {
 		tmpContainer := make([]*AssignmentPage, len(rhs))
 		for k, v := range rhs {
@@ -330,6 +332,7 @@ func (m *TenantConflict) CloneVT() *TenantConflict {
 	}
 	r := new(TenantConflict)
 	r.IsTransient = m.IsTransient
+	r.ChangingTenant = m.ChangingTenant
 	if rhs := m.DirectoryTenant; rhs != nil {
 		tmpVal := *rhs
 		r.DirectoryTenant = &tmpVal
@@ -545,6 +548,11 @@ func (m *TenantRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestedLabelCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedLabelCount))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
@@ -929,6 +937,11 @@ func (m *AssignmentResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestedLabelCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedLabelCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsRootMissing {
 		i--
 		if m.IsRootMissing {
@@ -1165,6 +1178,12 @@ func (m *TenantConflict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangingTenant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangingTenant))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.IsTransient {
 		i--
 		if m.IsTransient {
@@ -1364,6 +1383,9 @@ func (m *TenantRow) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
+	if m.RequestedLabelCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedLabelCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1511,6 +1533,9 @@ func (m *AssignmentResult) SizeVT() (n int) {
 	if m.IsRootMissing {
 		n += 2
 	}
+	if m.RequestedLabelCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedLabelCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1583,6 +1608,9 @@ func (m *TenantConflict) SizeVT() (n int) {
 	}
 	if m.IsTransient {
 		n += 2
+	}
+	if m.ChangingTenant != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2115,6 +2143,25 @@ func (m *TenantRow) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedLabelCount", wireType)
+			}
+			m.RequestedLabelCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedLabelCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3128,6 +3175,25 @@ func (m *AssignmentResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRootMissing = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedLabelCount", wireType)
+			}
+			m.RequestedLabelCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedLabelCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3554,6 +3620,16 @@ func (m *TenantConflict) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTransient = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangingTenant", wireType)
+			}
+			m.ChangingTenant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangingTenant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

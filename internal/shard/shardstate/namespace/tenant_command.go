@@ -76,6 +76,7 @@ func (m *mutation) loadAssignmentCursors(tenant uint64, limit int) (keys, values
 //
 // A directory gets its label before it is listed, and new inodes inherit that. checkLabels refuses to move an unlabelled inode
 // into, out of or within a labelled directory, and a labelled one into an unlabelled directory. So no inode evades the pass.
+// A client that meets such a refusal labels the inodes that it needs with applyLabelInode.
 type assignment struct {
 	*mutation
 	tenant uint64
@@ -95,8 +96,41 @@ func (m *mutation) applyAssignmentStep(step *metapb.AssignmentStep, rowBudget in
 	}
 	if step.Scans {
 		current.scanDirectories(rowBudget)
+		current.result.RequestedLabelCount = m.Tenants.GetRow(current.tenant).RequestedLabelCount
 	}
 	return current.result
+}
+
+// applyLabelInode does now what the scan of the parent would do later. The parent keeps its label, and no intent moves the inode,
+// so the inode is in the tenant's tree, and checkLabels keeps it there. The certificate of a tenant is not trusted about the parent.
+func (m *mutation) applyLabelInode(request *metapb.LabelInode, result *metapb.NamespaceResult) syscall.Errno {
+	if m.Tenant != 0 {
+		return syscall.EPERM
+	}
+	record, errno := m.loadOperand(request.Inode)
+	if errno != 0 {
+		return errno
+	}
+	if errno := m.checkClaims(nil, newExclusiveClaim(volume.InodeKey(record.id()))); errno != 0 {
+		return errno
+	}
+	label := m.Tenants.resolveLabel(record.Attributes.Tenant)
+	if label != 0 && label == request.Tenant {
+		return 0
+	}
+	isEntry := request.Parent != 0 && record.Attributes.Parent == request.Parent && record.Attributes.LinkCount > 0
+	if label != 0 || !isEntry || !m.Tenants.isChanging(request.Tenant) {
+		return syscall.EAGAIN
+	}
+	if IsForeign(m.store, volume.TenantID(request.Tenant), request.Parent) {
+		return syscall.EAGAIN
+	}
+	row := m.editTenantRow(request.Tenant, m.Tenants.GetRow(request.Tenant))
+	row.RequestedLabelCount++
+	m.saveTenantRow(row)
+	assignment{m, request.Tenant, &metapb.AssignmentResult{}}.labelInode(record.id())
+	result.Inodes = append(result.Inodes, loadInode(m.store, record.id()).Attributes)
+	return 0
 }
 
 func (a assignment) labelInode(inode volume.InodeID) {

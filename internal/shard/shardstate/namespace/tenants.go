@@ -180,6 +180,11 @@ func (s *stage) checkLabels(changes []posix.LinkChange, result *metapb.Namespace
 	}
 	refuse := func(actual uint64) syscall.Errno {
 		result.TenantConflict = &metapb.TenantConflict{IsTransient: s.Tenants.isChanging(expected) || s.Tenants.isChanging(actual)}
+		for _, label := range []uint64{actual, expected} {
+			if s.Version.HasRequestedLabels() && s.Tenants.isChanging(label) {
+				result.TenantConflict.ChangingTenant = label
+			}
+		}
 		return syscall.EXDEV
 	}
 	for index, step := range s.steps {
