@@ -44,6 +44,44 @@ func TestLongQueueOfWritersSharesItsCommits(t *testing.T) {
 	})
 }
 
+func TestLongQueueOfTruncationsSharesItsCommits(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const writerCount = 90
+		reader := connectClient(t, cluster, "east")
+		reader.save("file", bytes.Repeat([]byte("old"), 10))
+		var writers []*testClient
+		for index := range writerCount {
+			writers = append(writers, connectClient(t, cluster, []string{"east", "west", "europe"}[index%3]))
+		}
+		// One commit for each truncation in turn would take over 40 s.
+		require.NoError(t, cluster.Network.Delay("east-node-0>west-node-0", 400*time.Millisecond))
+		require.NoError(t, cluster.Network.Delay("east-node-0>europe-node-0", 400*time.Millisecond))
+		var saves sync.WaitGroup
+		for _, writer := range writers {
+			saves.Go(func() {
+				startTime := time.Now()
+				assert.NoError(t, writer.WriteFile(t.Context(), "file", []byte("new"), 0o666))
+				assert.Less(t, time.Since(startTime), 30*time.Second)
+			})
+		}
+		saves.Wait()
+		cluster.Heal("all")
+		reader.requireContent("file", []byte("new"))
+	})
+}
+
+func TestTruncationAfterALongWaitStaysBufferedWithoutOtherWriters(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		first, second := connectClient(t, cluster, "east"), connectClient(t, cluster, "europe")
+		first.save("file", []byte("old"))
+		time.AfterFunc(10*time.Second, first.openPinned().pin.Release)
+		truncated := second.open("file", os.O_WRONLY|os.O_TRUNC)
+		first.requireContent("file", []byte("old"))
+		require.NoError(t, truncated.Close())
+		first.requireContent("file", nil)
+	})
+}
+
 func TestWriteThroughWaitsForALaterPin(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const name = "file"

@@ -28,10 +28,13 @@ func (table *Table) acquireChangeLease(ctx context.Context, inode volume.InodeID
 		return leases.Acquire(ctx, inode, writelease.ModeObserve)
 	}
 	lease, err := leases.Acquire(ctx, inode, requested.mode)
-	// A descriptor's truncation stays buffered, so that it commits with the data that follows it.
-	canWriteThrough := requested.mode == writelease.ModeExclusive && requested.waitForCommit != nil
-	if err != nil || !canWriteThrough || time.Since(startTime) < contentionTimeout || leases.IsPinned(inode) {
-		return lease, err
+	if err != nil {
+		return nil, err
+	}
+	// A descriptor's truncation stays buffered, so that it commits with the data that follows it. A recall would commit it alone too.
+	canWriteThrough := requested.mode == writelease.ModeExclusive && (requested.waitForCommit != nil || requested.isTruncation && lease.IsContended())
+	if !canWriteThrough || time.Since(startTime) < contentionTimeout || leases.IsPinned(inode) {
+		return lease, nil
 	}
 	lease.Release()
 	leases.Return(inode)

@@ -27,8 +27,8 @@
 //   - That mount is silent: up to 3 s.
 //
 // A write that has waited 6 s for the exclusive lease passes it on unused. It then commits before it returns, under an observe lease
-// that it shares with the other such writes. So hundreds of writers of one file do not take a commit each in turn. Pins and ftruncate
-// always do.
+// that it shares with the other such writes. So hundreds of writers of one file do not take a commit each in turn. A descriptor's truncation
+// does the same if others wait behind it. Pins always take turns.
 //
 // # Expiry
 //

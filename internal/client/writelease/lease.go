@@ -73,6 +73,9 @@ func (lease *Lease) Inode() volume.InodeID { return lease.inode }
 // Session returns the session that was granted the lease.
 func (lease *Lease) Session() *router.Session { return lease.session }
 
+// IsContended reports whether the lease is recalled, or its recall is on the way.
+func (lease *Lease) IsContended() bool { return lease.grant.GetIsContended() || lease.IsRecalled() }
+
 // IsRecalled reports whether the changes under the lease must commit at once.
 func (lease *Lease) IsRecalled() bool { return lease.isRecalled.Load() }
 

@@ -161,8 +161,10 @@ type WriteLease struct {
 	Allowance *WriteAllowance `protobuf:"bytes,50,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	// volume.IsNearSizeLimit of the committed size.
 	IsNearSizeLimit bool `protobuf:"varint,51,opt,name=is_near_size_limit,json=isNearSizeLimit,proto3" json:"is_near_size_limit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The recall follows at once, because another request or region waits for the file.
+	IsContended   bool `protobuf:"varint,52,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteLease) Reset() {
@@ -233,6 +235,13 @@ func (x *WriteLease) GetAllowance() *WriteAllowance {
 func (x *WriteLease) GetIsNearSizeLimit() bool {
 	if x != nil {
 		return x.IsNearSizeLimit
+	}
+	return false
+}
+
+func (x *WriteLease) GetIsContended() bool {
+	if x != nil {
+		return x.IsContended
 	}
 	return false
 }
@@ -723,7 +732,7 @@ const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\tlock_kind\x18\n" +
 	" \x01(\x0e2\x13.kivo.meta.LockKindH\x00R\blockKind\x88\x01\x01B\f\n" +
 	"\n" +
-	"_lock_kind\"\xff\x01\n" +
+	"_lock_kind\"\xa2\x02\n" +
 	"\n" +
 	"WriteLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -732,7 +741,8 @@ const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	" \x01(\x04R\x0elockEnrollment\x120\n" +
 	"\x14supports_lock_marker\x18\v \x01(\bR\x12supportsLockMarker\x127\n" +
 	"\tallowance\x182 \x01(\v2\x19.kivo.meta.WriteAllowanceR\tallowance\x12+\n" +
-	"\x12is_near_size_limit\x183 \x01(\bR\x0fisNearSizeLimitJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x1d\n" +
+	"\x12is_near_size_limit\x183 \x01(\bR\x0fisNearSizeLimit\x12!\n" +
+	"\fis_contended\x184 \x01(\bR\visContendedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x1d\n" +
 	"\vWriteRecall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"`\n" +
 	"\n" +

@@ -58,6 +58,7 @@ func (m *WriteLease) CloneVT() *WriteLease {
 	r.SupportsLockMarker = m.SupportsLockMarker
 	r.Allowance = m.Allowance.CloneVT()
 	r.IsNearSizeLimit = m.IsNearSizeLimit
+	r.IsContended = m.IsContended
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -313,6 +314,18 @@ func (m *WriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsContended {
+		i--
+		if m.IsContended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsNearSizeLimit {
 		i--
@@ -823,6 +836,9 @@ func (m *WriteLease) SizeVT() (n int) {
 	if m.IsNearSizeLimit {
 		n += 3
 	}
+	if m.IsContended {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1288,6 +1304,26 @@ func (m *WriteLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsNearSizeLimit = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsContended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsContended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
