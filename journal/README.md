@@ -128,6 +128,7 @@ Bugs:
 - [A departed mount delays the space of deleted files (open)](bug-departed-mount-delays-free-space.md)
 - [Killed mounts limit the rate of collection](bug-collection-rate.md)
 - [A surge of uploads exceeds a node's memory](bug-upload-memory.md)
+- [A rename waits for the labels of a whole new tenant](bug-tenant-labels.md)
 - [One failing item blocked its maintenance queue](bug-failing-item-blocks-maintenance.md)
 - [link failed beside an unlink of another name](bug-link-count.md)
 - [`mkdir` inherited a group that had been replaced](bug-mkdir-inherits-replaced-group.md)
