@@ -222,6 +222,21 @@ func TestDeliveryBeforeTheFirstClaimLeasesNoJob(t *testing.T) {
 	})
 }
 
+func TestClientThatDiesDuringADeliveryBeforeTheFirstClaimDelaysNoListing(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		victim, disconnect := newSpoolVictim(t, cluster)
+		workers := startSpool(t, cluster, 4)
+		victim.save("spool/tmp/job", nil)
+		go func() { _ = renameAsKernel(t.Context(), victim, "spool/tmp/job", "spool/new/job") }() // It never returns a result.
+		time.Sleep(westRoundTrip / 2)
+		disconnect()
+		time.Sleep(2 * westRoundTrip)
+		startTime := time.Now()
+		require.Contains(t, workers[0].listNames("spool/new"), "job")
+		require.Less(t, time.Since(startTime), time.Second)
+	})
+}
+
 func TestTwoClaimsMakeAListedDirectoryAQueue(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		victim, disconnect := newSpoolVictim(t, cluster)

@@ -31,6 +31,11 @@ change recalled that name from the loser, whose `rename` held the directory's lo
 and now renames get none either (`TestTargetOfARenameGetsNoTimeout`). With 90 mounts on a busy host, the delivery p99 of the first second fell from 1,057 / 1,114 / 705 ms in one run to at most 170 / 326 / 307 in two.
 With 168 mounts on 12 reserved cores, which offered only the peak's spool requests and some locked updates for 45 s with `--churn 3m` and no warm-up, it fell from 1,389 / 1,269 / 1,220 to 232 / 286 / 312 ms for the whole run (one run each).
 
-**What remains** is the first stall, of up to 3 s, if a mount dies while it has the listing of the idle spool.
+**A later check** killed each of 21 mounts after 12 s on average, with the same two patches, on a host at a load average of 500 or more. In one traced run of 40 s, 94 kills stalled no listing.
+In another, 140 kills stalled them twice, both in the first 7 s. An untraced run was slower throughout, for an unknown cause. One of the two stalls was a mount that died during a delivery
+before the first claims. Such a delivery leased nothing, but its sender's leases were recalled only after the proposal. Both rules now use one predicate, which costs that delivery a round trip within its region.
+In `TestClientThatDiesDuringADeliveryBeforeTheFirstClaimDelaysNoListing`, a listing waited 2.7 s without that.
+
+**What remains** is a stall of up to 3 s if a mount dies while it has the listing of the idle spool, or a job that it looked up before the first two claims.
 
 **Rejected.** A longer period for queues would also withhold leases after a directory has really become quiet. Recalling the jobs' leases when a directory becomes a queue is not needed, because few are left to recall.

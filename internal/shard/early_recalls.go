@@ -28,7 +28,7 @@ type recallingOperation struct {
 func (replica *Replica) recallBeforeQueueChange(current *call, now time.Time) (isParked bool) {
 	operation := current.GetOperation()
 	isSharedQueue := func(name volume.Key) bool {
-		return replica.leasePolicy.IsQueue(name.Inode) && replica.leasePolicy.IsChangedByOthers(name.Inode, volume.SessionID(operation.Session), now)
+		return replica.isSharedQueue(name.Inode, volume.SessionID(operation.Session), operation.GetNamespace(), now)
 	}
 	if !slices.ContainsFunc(getChangedNames(operation.GetNamespace().GetTransaction()), isSharedQueue) {
 		return false

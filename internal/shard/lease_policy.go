@@ -103,10 +103,15 @@ func (reply *responseBuilder) isSettled(attributes *metapb.Attributes) bool {
 // The client's own Write is still leased, because it renames that file next. A delivery does not wait for the first claims
 // to show that directory is a queue, because its lease could outlast any backlog.
 func (reply *responseBuilder) isSharedQueue(directory volume.InodeID) bool {
-	leasePolicy, operation := reply.replica.leasePolicy, reply.GetOperation().GetNamespace()
-	isDelivery := leasePolicy.IsBusy(directory, reply.now) && reply.replica.listingHistories.isListed(directory) && isMoveInto(operation, directory)
-	return (leasePolicy.IsQueue(directory) || isDelivery) && operation.GetWrite() == nil &&
-		leasePolicy.IsChangedByOthers(directory, reply.attachment.connection.GetSession(), reply.now)
+	operation := reply.GetOperation().GetNamespace()
+	return operation.GetWrite() == nil && reply.replica.isSharedQueue(directory, reply.attachment.connection.GetSession(), operation, reply.now)
+}
+
+// isSharedQueue reports whether directory is a queue that sessions other than session change, or operation, which may be nil, delivers to such a one.
+func (replica *Replica) isSharedQueue(directory volume.InodeID, session volume.SessionID, operation *metapb.NamespaceOperation, now time.Time) bool {
+	leasePolicy := replica.leasePolicy
+	isDelivery := leasePolicy.IsBusy(directory, now) && replica.listingHistories.isListed(directory) && isMoveInto(operation, directory)
+	return (leasePolicy.IsQueue(directory) || isDelivery) && leasePolicy.IsChangedByOthers(directory, session, now)
 }
 
 // isTransientFile reports whether attributes, which may be nil, are those of a job in a shared queue.

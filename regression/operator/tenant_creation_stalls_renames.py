@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`kivo tenant create` stalls a rename for as long as it labels the tree, and with it unrelated renames of that mount.
+"""`kivo tenant create` must not stall a rename for as long as it labels the tree, and with it unrelated renames of that mount.
 
 Trigger: round trips are 70 to 80 ms. /blog has 700,000 files in one shard, and the directory new/2027/01/10, which is labelled last.
 While the tenant is created, a program saves /blog/tmp/upload, and renames it into that directory.

@@ -3,6 +3,7 @@
 Trigger: 600 clients of the Go API, a third in each region, each write once to one file at offset 0. No fault.
 Expected: no write waits 30 s.
 The control appends instead, which needs no exclusive lease. With --pinned, each writer pins the lease during its write.
+With --truncated it truncates the file first. With --renamed it renames a file of its own directory onto that name instead.
 """
 
 import sys
@@ -49,6 +50,10 @@ func main() {
 				volumes[index] = volume
 				files[index], err = volume.OpenFile(context.Background(), "file", flags, 0o644)
 				requireSuccess(err)
+				if os.Args[2] == "renamed" {
+					requireSuccess(volume.Mkdir(context.Background(), fmt.Sprint(index), 0o755))
+					requireSuccess(volume.WriteFile(context.Background(), fmt.Sprint(index, "/file"), []byte("record"), 0o644))
+				}
 			}
 		})
 	}
@@ -56,6 +61,14 @@ func main() {
 	for index, file := range files {
 		workers.Go(func() {
 			start := time.Now()
+			if os.Args[2] == "renamed" {
+				requireSuccess(volumes[index].Rename(context.Background(), fmt.Sprint(index, "/file"), "file"))
+				durations[index] = time.Since(start)
+				return
+			}
+			if os.Args[2] == "truncated" {
+				requireSuccess(file.Truncate(0))
+			}
 			releasePin := func() {}
 			if os.Args[2] == "pinned" {
 				hold, err := volumes[index].Inodes().HoldWriteLease(context.Background(), file.Handle().Inode())
@@ -78,7 +91,7 @@ func main() {
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "4", "--mounts-per-region", "0") as cluster:
         program = build_go_program(cluster, PROGRAM_SOURCE)
-        mode = "append" if is_control else "pinned" if "--pinned" in sys.argv else "overwrite"
+        mode = "append" if is_control else next((name for name in ("pinned", "truncated", "renamed") if f"--{name}" in sys.argv), "overwrite")
         duration = float(cluster.run_command(program, cluster.directory / "clients", mode, timeout=240).stdout)
         print(f"the longest write took {duration:.1f} s")
         if duration > TIMEOUT:

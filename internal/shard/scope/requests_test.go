@@ -17,9 +17,9 @@ import (
 var nonOperands = []string{
 	// These are no inode numbers, or the node overwrites them.
 	"Request.position", "WatchDirectory.after", "Operation.tenant", "GetUsage.tenant", "Transaction.tenant", "Attributes.tenant", "WriterUpdate.id",
-	"Create.lost_session",
+	"Create.lost_session", "LabelInode.tenant",
 	// Apply only compares these with what an operand holds.
-	"Caller.approved_inodes", "ParentCheck.parent", "PathCheck.inode", "NameState.entry",
+	"Caller.approved_inodes", "ParentCheck.parent", "PathCheck.inode", "NameState.entry", "LabelInode.parent",
 	// Apply ignores the parent of a template, and accepts only the session's own chunks.
 	"Attributes.parent", "Extent.chunk", "Write.unconfirmed_chunks", "Write.abandoned_chunks",
 }
