@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"sync"
 	"testing"
@@ -60,7 +61,11 @@ func TestLongQueueOfTruncationsSharesItsCommits(t *testing.T) {
 		for _, writer := range writers {
 			saves.Go(func() {
 				startTime := time.Now()
-				assert.NoError(t, writer.WriteFile(t.Context(), "file", []byte("new"), 0o666))
+				file, err := writer.OpenFile(t.Context(), "file", os.O_WRONLY|os.O_TRUNC, 0)
+				if assert.NoError(t, err) {
+					_, err = file.Write([]byte("new"))
+					assert.NoError(t, errors.Join(err, file.Close()))
+				}
 				assert.Less(t, time.Since(startTime), 30*time.Second)
 			})
 		}
