@@ -11,6 +11,6 @@
   The tenant would become active with unlabelled files. So each shard counts the requested labels, and the labelling ends only after two finished scans with equal counts.
 - **Rejected by reasoning.** A faster scan leaves the wait linear. An early `EXDEV` inside the tree is a false error.
 - **Tests.** `TestRenamesDoNotWaitForTheScanOfANewTenant` and `TestAssignmentEndsOnlyAfterTwoScansWithoutARequestedLabel`. The original script,
-  `scripts/limits/tenant_creation_stalls_renames.py`, is too long for CI. Its renames now take 0.8 and 0.1 s (one run).
+  `regression/operator/tenant_creation_stalls_renames.py`, is too long for CI. Its renames now take 0.8 and 0.1 s (one run).
 - **Not covered.** A file with several links waits for the scan if its recorded parent is outside the tree. So do all calls of mounts of version 4.
 - **Cost.** The creation of a tenant takes one more round of commits.
