@@ -43,13 +43,30 @@ type refusal struct {
 	err  error
 }
 
-// repeatAfterRefusals runs pass, and again if only a quota has refused paths and the pass has removed inodes.
+// withholdFailureLocked reports whether the failure of path awaits the second pass, or repeats one of the first.
+func (t *transfer) withholdFailureLocked(path string, err error) bool {
+	switch {
+	case !t.defersRefusals:
+		return t.reportedPaths[path]
+	case errors.Is(err, syscall.EDQUOT) && len(t.refusals) < maxFailureCount:
+		t.refusals = append(t.refusals, refusal{path, err})
+		return true
+	case errors.Is(err, syscall.EDQUOT) && t.DeletesExtras:
+		// Either the second pass reaches the path again, or those in t.refusals stop the run.
+		return true
+	}
+	t.reportedPaths[path] = true
+	return false
+}
+
+// repeatAfterRefusals runs pass, and again if a quota has refused paths and the pass has removed inodes.
 // So a sync or a restore reports EDQUOT only after all its removals, in whichever order it has reached them.
 func (t *transfer) repeatAfterRefusals(ctx context.Context, pass func() error) error {
 	t.defersRefusals = (t.command == commandSync || t.command == commandRestore) && !t.KeepsExisting
 	err := pass()
 	t.defersRefusals = false
-	if err != nil || len(t.refusals) == 0 || t.progress.Failed.Load() > 0 || t.releaseTime.Load() == nil || ctx.Err() != nil {
+	if err != nil || len(t.refusals) == 0 || t.releaseTime.Load() == nil || ctx.Err() != nil {
+		clear(t.reportedPaths)
 		for _, refused := range t.refusals {
 			t.reportFailure(context.WithoutCancel(ctx), refused.path, refused.err)
 		}

@@ -139,6 +139,8 @@ type transfer struct {
 	// defersRefusals is set during the first pass. refusals, which callbackMu guards, then has up to maxFailureCount paths.
 	defersRefusals bool
 	refusals       []refusal
+	// reportedPaths, which callbackMu guards too, has the paths whose failure the first pass has reported.
+	reportedPaths map[string]bool
 	// overdraft counts the bytes of the replacements in progress beyond a quota.
 	overdraft        *semaphore.Weighted
 	replacedLinks    replacedLinkTable
@@ -175,7 +177,7 @@ func runCommand(ctx context.Context, command command, options Options, progress 
 		verifyMemory: semaphore.NewWeighted(maxVerifiedSize), load: volumeLoad{reads: semaphore.NewWeighted(maxReadPageCount * pageSize)},
 		comparedPages:  make(chan struct{}, min(options.Parallelism, maxComparedPageCount)),
 		keptLinkSearch: make(chan struct{}, 1), keptLinksFound: make(chan struct{}),
-		inputs: map[fileID]string{}, overdraft: semaphore.NewWeighted(maxTenantOverdraft),
+		inputs: map[fileID]string{}, reportedPaths: map[string]bool{}, overdraft: semaphore.NewWeighted(maxTenantOverdraft),
 	}
 	t.blockMemory = t.memory
 	t.hardLinks.groups, t.hardLinks.isTaken = map[fileID]*linkGroup{}, map[fileID]bool{}
@@ -244,8 +246,7 @@ func (t *transfer) reportFailure(ctx context.Context, path string, err error) {
 	}
 	t.callbackMu.Lock()
 	defer t.callbackMu.Unlock()
-	if t.defersRefusals && errors.Is(err, syscall.EDQUOT) && len(t.refusals) < maxFailureCount {
-		t.refusals = append(t.refusals, refusal{path, err})
+	if t.withholdFailureLocked(path, err) {
 		return
 	}
 	if t.OnFailure != nil {
