@@ -252,6 +252,10 @@ Bugs:
 - [A read that overlapped a truncation returned zeros](bug-read-during-truncation.md)
 - [A read into a mapping was lost](bug-read-into-mapping.md)
 - [`lseek` to an outdated end](bug-seek-end.md)
+- [Full request queues deadlocked a mount](bug-request-queue-deadlocks.md)
+- [A `flock` outlived its exited holder](bug-flock-outlives-exit.md)
+- [Many open files kept expired pages, and blocked reads ended the mount](bug-watchdog-at-scale.md)
+- [Recovery with many open writers was quadratic](bug-open-writers.md)
 - [A change after `fchmod` deadlocked with another mount](bug-size-pin-deadlock.md)
 - [Another mount's append landed inside a large one](bug-split-append.md)
 - [`stat` returned an old size after another mount had seen the new one](bug-stat-misses-extension.md)

@@ -47,6 +47,7 @@ type kernelCache struct {
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
 	core := &cacheCore{
 		kernel:            kernel,
+		background:        newBackgroundQueue(),
 		table:             table,
 		metrics:           metrics,
 		ownUID:            uint32(os.Geteuid()),

@@ -18,6 +18,7 @@ import (
 type kernelNotifier interface {
 	InvalidateAttributes(nodeID uint64) error
 	CheckNode(nodeID uint64) error
+	SendMarker(nodeID, marker uint64) error
 	RaiseSize(nodeID, size uint64) error
 	DropPages(nodeID uint64) error
 	DropRange(nodeID, offset, size uint64, waitsForLocks bool) error
@@ -37,9 +38,10 @@ type kernelNotifier interface {
 
 // cacheCore is what the parts of a [kernelCache] share. Their one mutex makes a recall atomic across names, attributes and pages.
 type cacheCore struct {
-	kernel  kernelNotifier
-	table   *supervisor.HandleTable
-	metrics *metrics
+	kernel     kernelNotifier
+	table      *supervisor.HandleTable
+	metrics    *metrics
+	background *backgroundQueue
 	// root is the inode of node 1.
 	root           atomic.Uint64
 	ownUID         uint32

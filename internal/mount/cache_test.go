@@ -99,6 +99,8 @@ func (kernel *fakeKernel) WaitForExpiryDrops(nodeID uint64) error {
 
 func (*fakeKernel) CheckNode(uint64) error { return nil }
 
+func (*fakeKernel) SendMarker(_, _ uint64) error { return nil }
+
 func (kernel *fakeKernel) DropPages(nodeID uint64) error {
 	return kernel.record(true, "pages %d", nodeID)
 }

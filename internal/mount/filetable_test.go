@@ -2,6 +2,7 @@ package mount
 
 import (
 	"encoding/binary"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -107,4 +108,24 @@ func TestSlotStaysDirtyUntilItsFileIsSettled(t *testing.T) {
 		assert.Equal(t, []client.Inode{5}, listDirtyInodes())
 		assert.True(t, table.getFile(open.number).isLost)
 	})
+}
+
+func TestListFilesReturnsTheOpenFilesOfOneInode(t *testing.T) {
+	shared := newTestTable(t)
+	table := newFileTable(shared)
+	var files []*openFile
+	for _, inode := range []client.Inode{2, 2, 2, 2, 3} {
+		file, err := table.addFile(inode, syscall.O_RDWR, nil)
+		require.NoError(t, err)
+		files = append(files, file)
+	}
+	assert.Len(t, newFileTable(shared).listFiles(2), 4, "inherited files")
+	remaining := slices.Clone(files[:4])
+	for _, index := range []int{1, 3, 0, 2} {
+		table.removeFile(files[index])
+		remaining = slices.DeleteFunc(remaining, func(file *openFile) bool { return file == files[index] })
+		assert.ElementsMatch(t, remaining, table.listFiles(2))
+	}
+	assert.Equal(t, files[4:], table.listFiles(3))
+	assert.Len(t, table.firstFiles, 1)
 }

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -44,6 +45,11 @@ type interruptibleCall struct {
 	startTime time.Time
 	// exitCause cancels a READ or WRITE when the daemon exits.
 	exitCause error
+	// fillSize is 0 unless the request is a READ that fills pages.
+	fillSize    uint32
+	isWriteBack bool
+	// holdsBackgroundSlot belongs to the [backgroundQueue].
+	holdsBackgroundSlot atomic.Bool
 }
 
 // newInterruptibleCall needs the body of the request after header.
@@ -54,7 +60,10 @@ func newInterruptibleCall(prefix *supervisor.RequestPrefix, header *fuse.InHeade
 		class = fusedev.ClassMutation
 	}
 	call := &interruptibleCall{unique: header.Unique, opcode: header.Opcode, threadID: header.Pid, class: class, startTime: time.Now()}
-	if call.exitCause = client.ErrAbandoned; header.Opcode == fusedev.OpcodeWrite && !prefix.IsWriteBack() {
+	if call.isWriteBack = prefix.IsWriteBack(); prefix.IsPageRead() {
+		call.fillSize = prefix.Size
+	}
+	if call.exitCause = client.ErrAbandoned; header.Opcode == fusedev.OpcodeWrite && !call.isWriteBack {
 		call.exitCause = errDaemonExiting
 	}
 	call.ctx, call.cancel = context.WithCancelCause(context.Background())

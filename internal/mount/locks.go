@@ -12,12 +12,11 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/fusedev"
-	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 const (
-	// maxLockWaiterCount bounds blocking lock requests, so that workers remain for the unlocks.
-	maxLockWaiterCount  = supervisor.MaxRequestCount / 2
+	// maxLockWaiterCount bounds blocking lock requests.
+	maxLockWaiterCount  = 4096
 	releasePollInterval = time.Millisecond
 	opcodeFlush         = 25
 )
@@ -174,20 +173,25 @@ func (handler *handler) releaseFileLocks(file *openFile) {
 // A FLUSH precedes it, but does not say whether a RELEASE follows.
 func (handler *handler) waitForReleases(file *openFile) {
 	inode, startTime := handler.getFileInode(file), time.Now()
-	for ; ; time.Sleep(releasePollInterval) {
+	for hasReadReleases := false; ; time.Sleep(releasePollInterval) {
 		others := handler.files.locks.listFiles(inode)
 		delete(others, file.number)
-		if len(others) == 0 || !handler.isReleasing(others) && (time.Since(startTime) >= releaseGraceTime || !handler.wasFlushed(others)) {
+		// A previous daemon may have served the FLUSH.
+		if !hasReadReleases && len(others) > 0 && (handler.isRestart || handler.wasFlushed(others, time.Time{})) {
+			handler.waitForQueuedReleases(handler.ctx, file)
+			hasReadReleases = true
+		}
+		if len(others) == 0 || !handler.isReleasing(others) && (time.Since(startTime) >= releaseGraceTime || !handler.wasFlushed(others, time.Now().Add(-releaseGraceTime))) {
 			return
 		}
 	}
 }
 
-// wasFlushed reports whether a key of numbers is a file with a FLUSH within releaseGraceTime.
-func (handler *handler) wasFlushed(numbers map[uint64]bool) bool {
+// wasFlushed reports whether a key of numbers is a file with a FLUSH after startTime.
+func (handler *handler) wasFlushed(numbers map[uint64]bool, startTime time.Time) bool {
 	for number := range numbers {
 		if file := handler.files.getFile(number); file != nil {
-			if flushTime := file.flushTime.Load(); flushTime != nil && time.Since(*flushTime) < releaseGraceTime {
+			if flushTime := file.flushTime.Load(); flushTime != nil && flushTime.After(startTime) {
 				return true
 			}
 		}

@@ -46,7 +46,7 @@ func (cache *mappingCache) syncPages(lease *mappingLease) bool {
 }
 
 func (cache *mappingCache) callWriteBack(lease *mappingLease, writeBack func(supervisor.Target) error) error {
-	err := writeBack(supervisor.Target{NodeID: cache.getNodeID(lease.identity)})
+	err := cache.background.runWriteBack(func() error { return writeBack(supervisor.Target{NodeID: cache.getNodeID(lease.identity)}) })
 	lease.isOpenInSupervisor.Store(true)
 	cache.closeSupervisorFile(lease)
 	return err

@@ -40,7 +40,7 @@ func (cache *pageCache) observeVersionLocked(reply *reply, inode client.Inode, n
 			deadline = reply.startTime.Add(volume.LeaseTerm)
 		}
 		// The request may have begun before a suspend.
-		deadline = suspend.AdjustDeadline(deadline, volume.LeaseTerm, time.Now()).Add(-replyProcessingTimeout)
+		deadline = suspend.AdjustDeadline(deadline, volume.LeaseTerm, time.Now()).Add(-replyProcessingTimeout - cache.table.GetExpiryDuration())
 	}
 	cache.performLocked(inode, node, node.content.ConfirmVersion(attributes.ContentVersion, deadline))
 }

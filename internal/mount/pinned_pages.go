@@ -290,6 +290,7 @@ func (cache *cacheCore) runDrop(node *node, notify func() error) error {
 	if state.activeDropCount++; state.activeDropCount == 1 {
 		state.dropsEnded = make(chan struct{})
 	}
+	mayBeDirty := node.mapping.fileCount > 0
 	var admitted []*directRead
 	for read := range cache.pins.reads {
 		if slices.Contains(read.pinnedNodes, node) && read.isAdmitted {
@@ -302,7 +303,12 @@ func (cache *cacheCore) runDrop(node *node, notify func() error) error {
 	for _, read := range admitted {
 		<-read.released
 	}
-	err := notify()
+	var err error
+	if mayBeDirty {
+		err = cache.background.runWriteBack(notify)
+	} else {
+		err = notify()
+	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if state.inode != 0 {

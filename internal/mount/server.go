@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxBackgroundCount bounds read-ahead and RELEASE requests. A small limit would delay unlocks behind read-ahead.
-	maxBackgroundCount = 1024
 	// bufferSize holds the largest request or reply.
 	bufferSize = supervisor.MaxTransferSize + 4096
 )
@@ -81,9 +79,14 @@ func newServer(device *fusedev.Device, timer *fusedev.ExpiryTimer, fileSystem *f
 	}
 }
 
-func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size int) {
+// serveRequest gives up the role of the reader if stopsReading.
+func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size int, stopsReading bool) {
 	if header.Opcode == fusedev.OpcodeInterrupt {
 		server.serveInterrupt(worker, (*fuse.InterruptIn)(unsafe.Pointer(header)))
+		return
+	}
+	if header.Opcode == fusedev.OpcodeNotifyReply {
+		worker.cache.background.receiveMarker(worker.prefix.Offset)
 		return
 	}
 	if !server.isActive.Load() {
@@ -93,6 +96,10 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	operation := fusedev.GetOperation(header.Opcode)
 	call := newInterruptibleCall(worker.prefix, header)
 	worker.call.Store(call)
+	worker.cache.background.startCall(call)
+	if stopsReading {
+		server.stopReading()
+	}
 	worker.ctx, worker.caller = call.ctx, threadinfo.Caller{ThreadID: header.Pid}
 	server.scaler.Adjust(call.startTime)
 	worker.cache.beginReply(&worker.reply, call.opcode, call.startTime)
@@ -116,6 +123,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 		}
 		isAnswered = replySize == 0 || server.sendReply(worker, call, worker.output[:replySize])
 	}
+	worker.cache.background.finishCall(call)
 	worker.cache.finishReply(&worker.reply)
 	worker.call.Store(nil)
 	call.cancel(nil)

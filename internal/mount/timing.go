@@ -51,6 +51,9 @@ const (
 	// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during an allocation,
 	// and during a write through the page cache that extends the file. Either can wait for the fill, which then fails with EINTR.
 	maxLoweringTime = time.Second
+	// maxBackgroundStallTime bounds the wait of a write-back for a background slot while no holder is known to be a read-ahead.
+	// A fill that may be one then fails with EINTR.
+	maxBackgroundStallTime = time.Second
 	// maxReadWaitTime bounds the wait of a drop, because a read may wait for the mount that waits for the drop.
 	// An unanswered read then fails. After an answered one whose kernel stack is unreadable, msync fails; see abandonRead.
 	maxReadWaitTime = time.Second

@@ -40,6 +40,7 @@ type worker struct {
 func (server *server) start() error {
 	server.mu.Lock()
 	defer server.mu.Unlock()
+	go server.runBackgroundQueue()
 	prefixes := server.fileSystem.table.GetRequestPrefixes()
 	for index := range prefixes {
 		if !prefixes[index].IsResumable() {
@@ -51,7 +52,8 @@ func (server *server) start() error {
 	return server.wakeStandbyLocked()
 }
 
-// wakeStandbyLocked leaves the server without a standby only if it has supervisor.MaxRequestCount busy workers.
+// wakeStandbyLocked adds a worker if none is parked. Their number has no limit, because any request that
+// is still queued may be the one for which all others wait; see [supervisor.MaxRequestCount].
 func (server *server) wakeStandbyLocked() error {
 	if server.standby != nil {
 		return nil
@@ -59,9 +61,6 @@ func (server *server) wakeStandbyLocked() error {
 	if count := len(server.parked); count > 0 {
 		server.standby, server.parked = server.parked[count-1], server.parked[:count-1]
 		server.standby.wakeup <- struct{}{}
-		return nil
-	}
-	if len(server.workers) == supervisor.MaxRequestCount {
 		return nil
 	}
 	prefixIndex, err := supervisor.AllocateIndex(&server.freePrefixIndexes, server.fileSystem.table.AddRequestPrefix)
@@ -74,7 +73,7 @@ func (server *server) wakeStandbyLocked() error {
 
 // addWorkerLocked starts a worker. With hasRequest, it first serves the request in its prefix.
 func (server *server) addWorkerLocked(prefixIndex int, hasRequest bool) (*worker, error) {
-	memory, err := unix.Mmap(-1, 0, 2*bufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	memory, err := unix.Mmap(-1, 0, 2*bufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
 		server.freePrefixIndexes = append(server.freePrefixIndexes, prefixIndex)
 		return nil, fmt.Errorf("map request buffers: %w", err)
@@ -102,7 +101,7 @@ func (server *server) runWorker(worker *worker, hasRequest bool) {
 	if hasRequest {
 		copy(worker.input, prefix)
 		worker.isResumed = true
-		server.serveRequest(worker, header, int(header.Length))
+		server.serveRequest(worker, header, int(header.Length), false)
 		worker.isResumed = false
 	}
 	for isReader := false; isReader || server.becomeReader(worker); {
@@ -119,11 +118,8 @@ func (server *server) runWorker(worker *worker, hasRequest bool) {
 			return
 		}
 		copy(worker.input, prefix)
-		if fusedev.GetOperation(header.Opcode).CanBlock() {
-			isReader = false
-			server.stopReading()
-		}
-		server.serveRequest(worker, header, size)
+		isReader = !fusedev.GetOperation(header.Opcode).CanBlock()
+		server.serveRequest(worker, header, size, !isReader)
 	}
 	_ = unix.Munmap(worker.memory) // Fails only for an invalid range.
 }

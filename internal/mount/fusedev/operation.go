@@ -19,9 +19,11 @@ const (
 	OpcodeRemoveXattr = 24
 	OpcodeFlush       = 25
 	OpcodeInit        = 26
+	OpcodeReleaseDir  = 29
 	OpcodeFsyncDir    = 30
 	OpcodeCreate      = 35
 	OpcodeInterrupt   = 36
+	OpcodeNotifyReply = 41
 	OpcodeReadDirPlus = 44
 	OpcodeSyncFS      = 50
 )
@@ -83,7 +85,7 @@ var Operations = [...]Operation{
 	OpcodeInit:        {"init", ClassLocal},
 	27:                {"opendir", ClassQuery},
 	28:                {"readdir", ClassQuery},
-	29:                {"releasedir", ClassLocal},
+	OpcodeReleaseDir:  {"releasedir", ClassLocal},
 	OpcodeFsyncDir:    {"fsyncdir", ClassMutation},
 	31:                {"getlk", ClassQuery},
 	32:                {"setlk", ClassMutation},

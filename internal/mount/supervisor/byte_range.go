@@ -16,6 +16,10 @@ type byteRange struct {
 	start, end int64
 }
 
+func (whole byteRange) overlaps(other byteRange) bool {
+	return other.end > whole.start && other.start < whole.end
+}
+
 // split returns smaller ranges that cover whole except for locked. If nothing
 // in whole is known to be locked they have equal sizes, or from offset 0 growing ones, because most
 // files are far below the largest size. A single page has none.
@@ -23,7 +27,7 @@ func (whole byteRange) split(locked []byteRange) (parts []byteRange) {
 	slices.SortFunc(locked, func(left, right byteRange) int { return cmp.Compare(left.start, right.start) })
 	start := whole.start
 	for _, skipped := range locked {
-		if skipped.end <= start || skipped.start >= whole.end {
+		if !(byteRange{start, whole.end}).overlaps(skipped) {
 			continue
 		}
 		if start < skipped.start {

@@ -223,6 +223,19 @@ func (mount *kernelMount) isDisconnected() bool {
 	return err != nil || isDisconnected
 }
 
+// hasUnreadRequests reports whether the kernel has a request that no daemon has read.
+func (mount *kernelMount) hasUnreadRequests() bool {
+	events := []unix.PollFd{{Events: unix.POLLIN}}
+	if connection, err := mount.device.SyscallConn(); err == nil {
+		// After an error no event is set.
+		_ = connection.Control(func(descriptor uintptr) {
+			events[0].Fd = int32(descriptor)
+			_, _ = unix.Poll(events, 0)
+		})
+	}
+	return events[0].Revents&unix.POLLIN != 0
+}
+
 func isDeviceDisconnected(descriptor int) bool {
 	events := []unix.PollFd{{Fd: int32(descriptor)}}
 	_, _ = unix.Poll(events, 0)

@@ -93,6 +93,11 @@ func (link *Link) InvalidateAttributes(nodeID uint64) error {
 // CheckNode is [Notifier.CheckNode].
 func (link *Link) CheckNode(nodeID uint64) error { return link.notifier.CheckNode(nodeID) }
 
+// SendMarker is [Notifier.SendMarker].
+func (link *Link) SendMarker(nodeID, marker uint64) error {
+	return link.notifier.SendMarker(nodeID, marker)
+}
+
 // RaiseSize has the supervisor call [Notifier.RaiseSize], and returns once the size is raised.
 func (link *Link) RaiseSize(nodeID, size uint64) error {
 	return link.callSupervisor(messageHeader{Kind: kindRaiseSize, NodeID: nodeID, Size: size}, "")

@@ -13,7 +13,7 @@ import (
 // Notifier writes cache notifications to a FUSE device. Its methods fail with
 // ENOENT if the kernel does not hold the node or the name.
 //
-// All but InvalidateAttributes and CheckNode sleep uninterruptibly behind requests in progress.
+// All but InvalidateAttributes, CheckNode and SendMarker sleep uninterruptibly behind requests in progress.
 // A daemon that was killed in that state could never exit, so it sends them through its [Link].
 type Notifier struct {
 	device *os.File
@@ -30,6 +30,12 @@ func (notifier *Notifier) InvalidateAttributes(nodeID uint64) error {
 // CheckNode stores no bytes, and so has no effect but its result. It never blocks.
 func (notifier *Notifier) CheckNode(nodeID uint64) error {
 	return notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID}, unix.Iovec{})
+}
+
+// SendMarker queues a NOTIFY_REPLY request whose offset is marker, which must be below 2^63. It never blocks.
+// The node must be a regular file. The request has the ID 0, and takes no reply.
+func (notifier *Notifier) SendMarker(nodeID, marker uint64) error {
+	return notifier.notify(fuse.NOTIFY_RETRIEVE_CACHE, fuse.NotifyRetrieveOut{Nodeid: nodeID, Offset: marker}, unix.Iovec{})
 }
 
 // RaiseSize raises the kernel's size of a file to at least size, which is positive, and changes no page.

@@ -15,6 +15,9 @@ import (
 // maxBlockedNotifications bounds the threads that wait in the kernel, for each kind.
 const maxBlockedNotifications = 256
 
+// maxBlockedPageNotifications is maxBlockedNotifications for the kinds of which each fill or write can block one.
+const maxBlockedPageNotifications = 8192
+
 // daemonProcess is the supervisor's end of one daemon.
 type daemonProcess struct {
 	process    *os.Process
@@ -70,8 +73,8 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 		supervisor:      supervisor,
 		entrySlots:      make(chan struct{}, maxBlockedNotifications),
 		pageSlots:       make(chan struct{}, maxBlockedNotifications),
-		storeSlots:      make(chan struct{}, MaxRequestCount),
-		rangeSlots:      make(chan struct{}, MaxRequestCount),
+		storeSlots:      make(chan struct{}, maxBlockedPageNotifications),
+		rangeSlots:      make(chan struct{}, maxBlockedPageNotifications),
 		reloadSlots:     make(chan struct{}, maxBlockedNotifications),
 		sizeReloadSlots: make(chan struct{}, maxBlockedNotifications),
 		sizeCheckSlots:  make(chan struct{}, maxBlockedNotifications),

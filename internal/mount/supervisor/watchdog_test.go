@@ -205,3 +205,104 @@ func TestWaitForDropsIncludesBlockedOnes(t *testing.T) {
 		assert.True(t, hasReturned.Load())
 	})
 }
+
+// startBlockedFiles adds count expired files whose drops all block, followed by one whose drop sets isDropped.
+func startBlockedFiles(t *testing.T, count int) (instance *watchdog, threadCount *atomic.Int32, isDropped *atomic.Bool) {
+	table, err := NewHandleTable()
+	require.NoError(t, err)
+	for range count + 1 {
+		index, _ := table.AddSlot()
+		table.GetSlots()[index].NodeID.Store(uint64(index + 1))
+		table.SetPageDeadline(&table.GetSlots()[index], time.Now())
+	}
+	threadCount, isDropped = new(atomic.Int32), new(atomic.Bool)
+	unlocked := make(chan struct{})
+	instance = startWatchdog(table, testDropLimit, func(nodeID uint64, offset, _ int64) error {
+		if nodeID > uint64(count) {
+			isDropped.Store(true)
+		} else if offset == 0 {
+			threadCount.Add(1)
+			<-unlocked
+		}
+		return nil
+	})
+	t.Cleanup(func() {
+		instance.stop()
+		close(unlocked)
+		time.Sleep(time.Second)
+		assert.NoError(t, table.Close())
+	})
+	return instance, threadCount, isDropped
+}
+
+func TestWatchdogDropsFileBehindManyBlockedOnesInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blockedCount = 2*testDropLimit - 1
+		_, _, isDropped := startBlockedFiles(t, blockedCount)
+		time.Sleep(blockedCount * blockedDropDuration)
+		assert.True(t, isDropped.Load())
+	})
+}
+
+func TestWatchdogAddsNoThreadsForRestartedDaemons(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		instance, threadCount, _ := startBlockedFiles(t, 10)
+		time.Sleep(time.Second)
+		expected := threadCount.Load()
+		for range 5 {
+			instance.expirePages()
+			time.Sleep(time.Second)
+		}
+		assert.Equal(t, expected, threadCount.Load())
+	})
+}
+
+func TestWatchdogBoundsItsThreads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		instance, threadCount, _ := startBlockedFiles(t, 10*testDropLimit)
+		select {
+		case <-instance.stuck:
+		case <-time.After(2 * stuckTimeout):
+			t.Error("the watchdog did not report that it is stuck")
+		}
+		assert.EqualValues(t, 2*testDropLimit, threadCount.Load())
+	})
+}
+
+func TestWatchdogRecoversWhenTheNextDaemonReadsTheRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isLocked, locked := lockScatteredPages()
+		instance, cache, _ := startTestWatchdog(t, isLocked, time.Now())
+		<-instance.stuck
+		instance.mu.Lock()
+		for _, page := range locked {
+			recordRead(instance.table, page)
+		}
+		instance.mu.Unlock()
+		time.Sleep(stuckTimeout)
+		assert.Equal(t, locked, cache.getPages())
+		select {
+		case <-instance.stuck:
+			t.Error("the watchdog killed a daemon that has read its requests")
+		case <-time.After(time.Minute):
+		}
+	})
+}
+
+func TestExpiryDurationGrowsWithCachedFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount = 100_000
+		instance, _, _ := startTestWatchdog(t, nil, time.Now().Add(time.Hour))
+		synctest.Wait()
+		table := instance.table
+		assert.Less(t, table.GetExpiryDuration(), time.Millisecond)
+		for range fileCount {
+			index, _ := table.AddSlot()
+			table.GetSlots()[index].NodeID.Store(2)
+			table.SetPageDeadline(&table.GetSlots()[index], time.Now().Add(time.Hour))
+		}
+		time.Sleep(scanInterval)
+		synctest.Wait()
+		assert.Greater(t, table.GetExpiryDuration(), fileCount*fileDropDuration)
+	})
+}

@@ -19,3 +19,16 @@ func HasLeftFileSystem(threadID uint32) bool {
 	state := ReadStatus(threadID).getField("State")
 	return strings.IndexAny(state, "STtZX") == 0
 }
+
+// IsWaitingForReply reports whether a thread sleeps in a synchronous FUSE request. That is unknown for one that is runnable or hidden.
+func IsWaitingForReply(threadID uint32) (isWaiting, isKnown bool) {
+	switch function := readThreadFile(threadID, "wchan"); {
+	case function == "":
+		return false, threadID != 0 && errors.Is(syscall.Kill(int(threadID), 0), syscall.ESRCH)
+	case strings.HasPrefix(function, "request_wait_answer"):
+		return true, true
+	default:
+		// The compiler may have inlined request_wait_answer.
+		return false, function != "0" && !strings.Contains(function, "fuse")
+	}
+}
