@@ -27,7 +27,7 @@ func (inodes *InodeClient) WatchContent(ctx context.Context, inode Inode) (Watch
 }
 
 // PinContent is WatchContent, but the lease is not evicted for other leases until it is recalled or the pin is released.
-// Every recall of inode must call it again before it returns. The pin is nil after an error, or from a node of cluster version 4.
+// To miss no change, every recall of inode must call it again before it returns. The pin is nil after an error, or from a node of cluster version 4.
 func (inodes *InodeClient) PinContent(ctx context.Context, inode Inode) (WatchedContent, *ContentPin, error) {
 	return inodes.watchContent(ctx, inode, true)
 }

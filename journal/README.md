@@ -175,6 +175,9 @@ Bugs:
 - [A local lock that nobody took was lost (partly open)](bug-unclaimed-lock-lost.md)
 - [A read-only client could block writers for good](bug-read-only-lock-blocks-writers.md)
 - [Many open files stalled all locks](bug-lock-refresh-stall.md)
+- [Idle write-only files slowed every lock](bug-idle-writers-slow-locks.md)
+- [A search of all descriptors stalled changes after a remount](bug-descriptor-search-stalls-changes.md)
+- [Recovery from a lost session was quadratic in the open files](bug-quadratic-settling.md)
 - [Queries, non-blocking readers and signals starved a lock waiter](bug-lock-starvation.md)
 - [A daemon restart failed a lock wait, and PHP continued without the lock](bug-lock-wait-at-restart.md)
 - [Two mounts mapped a file after a lost session](bug-lost-mapping-lock.md)
@@ -255,7 +258,6 @@ Bugs:
 - [Full request queues deadlocked a mount](bug-request-queue-deadlocks.md)
 - [A `flock` outlived its exited holder](bug-flock-outlives-exit.md)
 - [Many open files kept expired pages, and blocked reads ended the mount](bug-watchdog-at-scale.md)
-- [Recovery with many open writers was quadratic](bug-open-writers.md)
 - [A change after `fchmod` deadlocked with another mount](bug-size-pin-deadlock.md)
 - [Another mount's append landed inside a large one](bug-split-append.md)
 - [`stat` returned an old size after another mount had seen the new one](bug-stat-misses-extension.md)

@@ -88,6 +88,11 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 		return err
 	}
 	defer stopWatch()
+	searched := make(chan struct{})
+	go func() {
+		defer close(searched)
+		fileSystem.files.locks.orphans.prepareSearch()
+	}()
 	connection, err := fileSystem.connect(ctx)
 	if err != nil {
 		return err
@@ -99,6 +104,12 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	var background sync.WaitGroup
 	background.Go(func() { server.runMaintenance(ctx) })
 	background.Go(func() { fileSystem.directoryWatcher.runScans(ctx, link) })
+	if !fileSystem.isRestart {
+		select {
+		case <-searched:
+		case <-ctx.Done():
+		}
+	}
 	if err = link.ReportReady(); err == nil {
 		fileSystem.logger.Info("mount is ready", "subdirectory", options.Subdirectory, "is_restart", fileSystem.isRestart)
 		<-ctx.Done()

@@ -98,7 +98,7 @@ func TestSlotStaysDirtyUntilItsFileIsSettled(t *testing.T) {
 		// A daemon can die before it has committed the marks.
 		for range 2 {
 			table = newFileTable(shared)
-			assert.Equal(t, []client.Inode{3, 4}, listDirtyInodes())
+			assert.ElementsMatch(t, []client.Inode{3, 4}, listDirtyInodes())
 			assert.False(t, table.getFile(committed.number).isLost)
 			assert.Nil(t, table.getFile(released.number))
 		}
@@ -119,13 +119,50 @@ func TestListFilesReturnsTheOpenFilesOfOneInode(t *testing.T) {
 		require.NoError(t, err)
 		files = append(files, file)
 	}
-	assert.Len(t, newFileTable(shared).listFiles(2), 4, "inherited files")
+	assert.Len(t, newFileTable(shared).filesByInode.listFiles(2), 4, "inherited files")
 	remaining := slices.Clone(files[:4])
 	for _, index := range []int{1, 3, 0, 2} {
 		table.removeFile(files[index])
 		remaining = slices.DeleteFunc(remaining, func(file *openFile) bool { return file == files[index] })
-		assert.ElementsMatch(t, remaining, table.listFiles(2))
+		assert.ElementsMatch(t, remaining, table.filesByInode.listFiles(2))
 	}
-	assert.Equal(t, files[4:], table.listFiles(3))
-	assert.Len(t, table.firstFiles, 1)
+	assert.Equal(t, files[4:], table.filesByInode.listFiles(3))
+	assert.Len(t, table.filesByInode.groups, 1)
+}
+
+func TestRequestsVisitOnlyDirtySlotsAndTheirOwnLosses(t *testing.T) {
+	const fileCount, firstIdleInode, firstLostInode = 1000, 10_000, 20_000
+	table := newFileTable(newTestTable(t))
+	addFile := func(inode client.Inode) *openFile {
+		file, err := table.addFile(inode, syscall.O_RDWR, nil)
+		require.NoError(t, err)
+		require.NoError(t, file.bufferChange(func() error { return nil }))
+		return file
+	}
+	var visited []client.Inode
+	hasUnsyncedLoss := func(inode client.Inode) bool { return inode >= firstLostInode }
+	visitFile := func(file *openFile) bool {
+		visited, file.lossInode = append(visited, file.inode), file.inode
+		file.slot.HasUnsyncedLoss.Store(hasUnsyncedLoss(file.inode))
+		return true
+	}
+	for index := range client.Inode(fileCount) {
+		addFile(firstIdleInode + index)
+		table.removeFile(addFile(firstLostInode + index))
+	}
+	table.settleChanges(visitFile)
+	require.Len(t, visited, 2*fileCount)
+	require.Len(t, table.trackedFiles.listAllFiles(), fileCount, "idle files are not tracked")
+	require.Len(t, table.filesByInode.listFiles(firstLostInode), 1)
+
+	visited, hasUnsyncedLoss = nil, func(client.Inode) bool { return false }
+	addFile(testInode)
+	table.settleChanges(visitFile, firstLostInode)
+	assert.ElementsMatch(t, []client.Inode{testInode, firstLostInode}, visited)
+	assert.Len(t, table.freeIndexes, 1, "the slot of the reported loss is freed")
+
+	require.Zero(t, table.settleFiles(visitFile))
+	assert.Len(t, table.freeIndexes, fileCount)
+	assert.Empty(t, table.trackedFiles.groups)
+	assert.Len(t, table.filesByInode.listAllFiles(), fileCount+1)
 }

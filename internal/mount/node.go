@@ -56,6 +56,8 @@ type node struct {
 	hasFirstWatch bool
 	// pin is nil, or is that of the latest watch.
 	pin *client.ContentPin
+	// writerPin is nil, or is that of the latest [fileSystem.pinWriteOnlyFile].
+	writerPin *client.ContentPin
 	// raiseConfirmed is nil, or is closed when the raises of the size are confirmed.
 	raiseConfirmed chan struct{}
 	// reloadTarget is that of the latest reload of the size.

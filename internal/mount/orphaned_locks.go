@@ -2,8 +2,6 @@ package mount
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,8 +20,9 @@ type orphanedLocks struct {
 	// isLocked and indexes describe the entries of the lock record.
 	isLocked map[orphanedFile]bool
 	indexes  []int
-	// holderPath is the descriptor in /proc that the last search found.
-	holderPath string
+	// descriptorPaths has the descriptors in /proc that the last search found, without those that then were no holder.
+	descriptorPaths []string
+	search          descriptorSearch
 }
 
 type orphanedFile struct{ deviceNumber, inode uint64 }
@@ -44,36 +43,48 @@ func (orphans *orphanedLocks) findHolder() (closedIndexes []int, err error) {
 	}
 	orphans.mu.Lock()
 	defer orphans.mu.Unlock()
-	if !orphans.isHolder(orphans.holderPath) {
-		orphans.holderPath = orphans.searchProcesses()
+	if !orphans.hasFiles.Load() {
+		return nil, nil // The search that this call waited for has found no holder.
 	}
-	if orphans.holderPath != "" {
-		return nil, fmt.Errorf("a lock was lost with the previous mount, and its descriptor %s is still open: %w", orphans.holderPath, syscall.EIO)
+	path := orphans.getHolderLocked()
+	if path == "" {
+		orphans.descriptorPaths = orphans.search.findDescriptors(orphans.isLockedFile)
+		path = orphans.getHolderLocked()
+	}
+	if path != "" {
+		return nil, fmt.Errorf("a lock was lost with the previous mount, and its descriptor %s is still open: %w", path, syscall.EIO)
 	}
 	orphans.hasFiles.Store(false)
-	closedIndexes, orphans.isLocked, orphans.indexes = orphans.indexes, nil, nil
+	closedIndexes, orphans.isLocked, orphans.indexes, orphans.search.cpuTimes = orphans.indexes, nil, nil, nil
 	return closedIndexes, nil
 }
 
-func (orphans *orphanedLocks) searchProcesses() string {
-	processes, _ := filepath.Glob("/proc/[0-9]*") // Only a malformed pattern fails.
-	for _, process := range processes {
-		descriptors, _ := os.ReadDir(process + "/fd") // The process may have exited.
-		for _, descriptor := range descriptors {
-			if path := process + "/fd/" + descriptor.Name(); orphans.isHolder(path) {
-				return path
-			}
+// prepareSearch runs the first search, which visits every descriptor of the host, so that no change has to.
+func (orphans *orphanedLocks) prepareSearch() {
+	orphans.mu.Lock()
+	defer orphans.mu.Unlock()
+	if orphans.hasFiles.Load() {
+		orphans.descriptorPaths = orphans.search.findDescriptors(orphans.isLockedFile)
+	}
+}
+
+// getHolderLocked returns one of descriptorPaths, or "". It requires a dead connection: a detached mount that still runs keeps its locks,
+// and a device number can be reused.
+func (orphans *orphanedLocks) getHolderLocked() string {
+	for ; len(orphans.descriptorPaths) > 0; orphans.descriptorPaths = orphans.descriptorPaths[1:] {
+		if path := orphans.descriptorPaths[0]; orphans.isLockedFile(unix.AT_FDCWD, path) && supervisor.IsDeadMount(path) {
+			return path
 		}
 	}
 	return ""
 }
 
-// isHolder requires a dead connection: a detached mount that still runs keeps its locks, and a device number can be reused.
-func (orphans *orphanedLocks) isHolder(path string) bool {
+// isLockedFile is a descriptorFilter.
+func (orphans *orphanedLocks) isLockedFile(directory int, name string) bool {
 	var status unix.Statx_t
 	// This sends no request to the descriptor's file system.
-	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status) != nil {
+	if unix.Statx(directory, name, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status) != nil {
 		return false
 	}
-	return orphans.isLocked[orphanedFile{unix.Mkdev(status.Dev_major, status.Dev_minor), status.Ino}] && supervisor.IsDeadMount(path)
+	return orphans.isLocked[orphanedFile{unix.Mkdev(status.Dev_major, status.Dev_minor), status.Ino}]
 }

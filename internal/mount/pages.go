@@ -209,6 +209,8 @@ func (cache *pageCache) closeFile(file *openFile) {
 	cache.countMappableFileLocked(file, -1)
 	if remaining.SizeUsers == 0 {
 		delete(cache.unleasedFiles, file.inode)
+		node.writerPin.Release()
+		node.writerPin = nil
 	}
 	if remaining.Readers == 0 {
 		node.pin.Release()

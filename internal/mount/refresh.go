@@ -143,6 +143,7 @@ type lockRefreshes struct {
 // and the next read reports the error.
 //
 // One refresh runs at a time, and serves every lock that was granted before it began.
+// A refresh that needs several round trips pins the leases that it takes. They would otherwise evict each other, and every lock would repeat it.
 func (handler *handler) refreshAfterLock() {
 	refreshes := &handler.lockRefreshes
 	startedCount := refreshes.startedCount.Load()
@@ -170,6 +171,9 @@ func (handler *handler) refreshAfterLock() {
 	group.SetLimit(maxParallelRenewals)
 	for _, inode := range inodes {
 		group.Go(func() error {
+			if len(inodes) > maxParallelRenewals {
+				handler.pinWriteOnlyFile(handler.ctx, inode)
+			}
 			refresh(inode)
 			return nil
 		})

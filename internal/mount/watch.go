@@ -142,6 +142,27 @@ func (fileSystem *fileSystem) pinFile(ctx context.Context, inode client.Inode) {
 	}
 }
 
+// pinWriteOnlyFile pins a lease on inode unless that has a reader, whose watch does so. No recall renews this pin: the next lock refreshes the file.
+func (fileSystem *fileSystem) pinWriteOnlyFile(ctx context.Context, inode client.Inode) {
+	if node := fileSystem.cache.findNode(inode); node != nil && node.content.GetFileCounts().Readers == 0 {
+		if watched, pin, err := fileSystem.inodes.PinContent(ctx, inode); err == nil {
+			fileSystem.cache.pages.replaceWriterPin(node, pin, watched.IsLeased)
+		}
+	}
+}
+
+// replaceWriterPin gives pin, which may be nil, to node until the last file that uses its size is closed.
+func (cache *pageCache) replaceWriterPin(node *node, pin *client.ContentPin, isLeased bool) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if !isLeased || node.content.GetFileCounts().SizeUsers == 0 {
+		pin.Release()
+		return
+	}
+	node.writerPin.Release()
+	node.writerPin = pin
+}
+
 // replacePin gives pin, which may be nil, to node until its last reader is closed.
 func (cache *pageCache) replacePin(inode client.Inode, node *node, pin *client.ContentPin, isLeased bool) {
 	cache.mu.Lock()
