@@ -22,7 +22,13 @@ type lostCreateTable struct {
 
 	mu      sync.Mutex
 	inodes  map[uint64]volume.InodeID
-	byInode map[volume.InodeID]uint64
+	byInode map[volume.InodeID]lostCreate
+}
+
+type lostCreate struct {
+	nameHash uint64
+	// hasRefusedReadWrite is set once a create with O_RDWR has been refused.
+	hasRefusedReadWrite bool
 }
 
 // hashName is the same in every process, and never 0.
@@ -48,22 +54,40 @@ func (table *lostCreateTable) add(nameHash uint64, inode volume.InodeID) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	if table.inodes == nil {
-		table.inodes, table.byInode = map[uint64]volume.InodeID{}, map[volume.InodeID]uint64{}
+		table.inodes, table.byInode = map[uint64]volume.InodeID{}, map[volume.InodeID]lostCreate{}
 	}
 	delete(table.byInode, table.inodes[nameHash])
-	table.inodes[nameHash], table.byInode[inode] = inode, nameHash
+	table.inodes[nameHash], table.byInode[inode] = inode, lostCreate{nameHash: nameHash}
 	table.count.Store(int64(len(table.inodes)))
 }
 
-// remove reports whether the create of inode was in the table.
-func (table *lostCreateTable) remove(inode volume.InodeID) bool {
+func (table *lostCreateTable) remove(inode volume.InodeID) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	nameHash, isLost := table.byInode[inode]
+	table.removeLocked(inode)
+}
+
+func (table *lostCreateTable) removeLocked(inode volume.InodeID) {
+	delete(table.inodes, table.byInode[inode].nameHash)
 	delete(table.byInode, inode)
-	delete(table.inodes, nameHash)
 	table.count.Store(int64(len(table.inodes)))
-	return isLost
+}
+
+// refuseCreate reports whether the lost create of inode refuses a create with accessMode, and records that attempt.
+//
+// A program that is refused O_RDWR may drop the error and ask for less access, as GNU dd does. So that refusal leaves
+// the entry for one more create, which succeeds only if it is a repetition, and so has O_RDWR too.
+func (table *lostCreateTable) refuseCreate(inode volume.InodeID, accessMode int) bool {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	lost, isLost := table.byInode[inode]
+	if isLost && accessMode == syscall.O_RDWR && !lost.hasRefusedReadWrite {
+		lost.hasRefusedReadWrite = true
+		table.byInode[inode] = lost
+		return true
+	}
+	table.removeLocked(inode)
+	return isLost && accessMode != syscall.O_RDWR
 }
 
 // getNameHash returns 0 unless the create of inode is in the table.
@@ -73,7 +97,7 @@ func (table *lostCreateTable) getNameHash(inode volume.InodeID) uint64 {
 	}
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	return table.byInode[inode]
+	return table.byInode[inode].nameHash
 }
 
 // findInode returns 0 unless the last create of name is in the table.
@@ -88,7 +112,7 @@ func (table *lostCreateTable) findInode(name volume.Key) volume.InodeID {
 
 // checkLostCreate fails the next create of name after a lost one, if openFlags shows that it may continue the lost content.
 // A lost create without a write counts too, since its descriptor can attempt the write after the loss.
-// It fails only once, so a program that has seen the first error can still start again.
+// It never fails the repetition of a refused create, so a program that has seen the first error can still start again.
 func (table *Table) checkLostCreate(ctx context.Context, name volume.Key, openFlags int) error {
 	inode := table.lostCreates.findInode(name)
 	if inode == 0 {
@@ -99,7 +123,7 @@ func (table *Table) checkLostCreate(ctx context.Context, name volume.Key, openFl
 		return nil
 	}
 	// The create may have committed after all. Its mark then finds the file, and removes the name.
-	if err := table.marks.Commit(ctx, inode); err != nil || !table.lostCreates.remove(inode) {
+	if err := table.marks.Commit(ctx, inode); err != nil || !table.lostCreates.refuseCreate(inode, openFlags&syscall.O_ACCMODE) {
 		return err
 	}
 	return errPreviousCreateLost
