@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -95,5 +96,57 @@ func TestRefillNeverRaisesUsageAboveThatBeforeTrim(t *testing.T) {
 		time.Sleep(settlingDuration)
 		require.EqualValues(t, trimmedFileSize, fillFile(t, file))
 		require.NoError(t, file.Close())
+	})
+}
+
+func TestEmptyingKeepsTheRangeOfAnEarlierTrim(t *testing.T) {
+	steps := map[string]func(*client.File) error{
+		"buffered trim":  func(*client.File) error { return nil },
+		"committed trim": (*client.File).Sync,
+	}
+	for name, runStep := range steps {
+		for _, limit := range []uint64{mebibyte, 5 * mebibyte} {
+			t.Run(fmt.Sprintf("%s under %d bytes", name, limit), func(t *testing.T) {
+				testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+					admin := connectAdmin(t, cluster)
+					file := openTrimmedFile(t, cluster, admin, limit)
+					require.NoError(t, runStep(file))
+					for range 2 {
+						require.NoError(t, file.Truncate(0))
+						time.Sleep(settlingDuration)
+						_, err := file.WriteAt(make([]byte, mebibyte), 0)
+						require.NoError(t, err)
+					}
+					require.EqualValues(t, trimmedFileSize, fillFile(t, file))
+
+					require.NoError(t, file.Truncate(trimmedFileSize-trimSize))
+					require.NoError(t, runStep(file))
+					require.NoError(t, file.Truncate(0))
+					_, err := file.WriteAt(make([]byte, trimmedFileSize), 0)
+					require.NoError(t, err, "one write across both ranges")
+					require.EqualValues(t, trimmedFileSize, fillFile(t, file))
+					require.NoError(t, file.Close())
+					requireUsedSize(t, admin, trimmedFileSize)
+				})
+			})
+		}
+	}
+}
+
+func TestEmptyingRecoversNoBytesThatAnotherFileHasTaken(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const limit = 5 * mebibyte
+		admin := connectAdmin(t, cluster)
+		file := openTrimmedFile(t, cluster, admin, limit)
+		require.NoError(t, file.Sync())
+		rival, err := admin.OpenFile(t.Context(), "blog/rival", os.O_RDWR|os.O_CREATE, 0o666)
+		require.NoError(t, err)
+		fillFile(t, rival)
+		for range 3 {
+			require.NoError(t, file.Truncate(0))
+			time.Sleep(settlingDuration)
+			require.EqualValues(t, trimmedFileSize-trimSize, fillFile(t, file))
+		}
+		requireUsedSize(t, admin, limit)
 	})
 }

@@ -34,11 +34,18 @@ All but the last two were compared by reasoning.
 | Compute the excess from the shard's maximum | Built, and it failed: a maximum is never below the shard's own usage. Each share now states its excess |
 | Separate a truncation only from growth that holds an allowance | Built, and it failed: a buffered refill and the next trim shared a commit, which freed nothing, and the range was gone |
 
+## Emptying after a trim
+
+A later independent test trimmed 6 MiB to 2 MiB, emptied the file through the same descriptor, and got `EDQUOT` at 2 MiB. The range of the overwrite had replaced that of the trim.
+The descriptor now keeps the latter as `nextRefill`, which takes over when the file reaches the end of the overwrite. One merged range would also cover the released bytes between the two.
+The tests are `operator/emptying_after_trim_drops_refill_range`, `TestEmptyingKeepsTheRangeOfAnEarlierTrim` and `TestEmptyingRecoversNoBytesThatAnotherFileHasTaken`.
+
 ## Limits
 
 - By reading, trims in several shards within one round of the coordinator each keep the same excess, and a division in flight can undo the lowering of a share. Dividing the excess among the shards would
   instead refuse the plain case in most shards. The overdraft still bounds a tenant's certificate.
 - `truncate(2)` has no descriptor, and keeps nothing.
+- A slot has one range, so a daemon restart during such an overwrite drops the range of the earlier trim.
 - Until version 5 is finalized, only buffered changes use a range, and a trim gets none.
 
 ## Tests and cost

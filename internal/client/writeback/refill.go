@@ -15,6 +15,7 @@ import (
 //
 // What stays with the descriptor and has no reservation is its refill range. That is the end of a trimmed tail, or the whole of an overwrite
 // whose reservation has ended with its session. Growth within it needs no allowance, and the shard admits it for every kind of change.
+// A descriptor that trims its file and then empties it has both ranges.
 
 // uncommittedTrimError means that a quota may refuse a change, and that a buffered trim may free the space for it.
 type uncommittedTrimError struct{ account *quotaAccount }
@@ -45,16 +46,20 @@ func (requested *change) classifyTruncationLocked(fileSize uint64, session *rout
 	}
 	if requested.reservesSize && fileSize > 0 {
 		if refill := descriptor.refill.Load(); refill.GetStart() > 0 || fileSize > refill.GetEnd() {
+			if refill.GetStart() > 0 {
+				descriptor.nextRefill = refill
+			}
 			descriptor.setRefillLocked(0, fileSize, session)
 		}
 	}
 }
 
-// setRefillLocked removes the range if it is empty. session is the one whose reservation covers it, or nil.
+// setRefillLocked removes both ranges if the new one is empty. session is the one whose reservation covers it, or nil.
 func (descriptor *Descriptor) setRefillLocked(start, end uint64, session *router.Session) {
 	quota := &descriptor.file.quota
 	if start >= end {
 		descriptor.refill.Store(nil)
+		descriptor.nextRefill = nil
 		delete(quota.refillers, descriptor)
 		return
 	}
@@ -70,7 +75,10 @@ func (descriptor *Descriptor) setRefillLocked(start, end uint64, session *router
 func (file *File) setQuotaSizeLocked(size uint64) {
 	file.quota.size = size
 	for descriptor, session := range file.quota.refillers {
-		if refill := descriptor.refill.Load(); size >= refill.End || refill.Start > 0 && size > refill.Start {
+		if refill, next := descriptor.refill.Load(), descriptor.nextRefill; size >= refill.End && next != nil {
+			descriptor.nextRefill = nil
+			descriptor.setRefillLocked(max(size, next.Start), next.End, nil)
+		} else if size >= refill.End || refill.Start > 0 && size > refill.Start {
 			descriptor.setRefillLocked(size, refill.End, session)
 		}
 	}
@@ -79,9 +87,16 @@ func (file *File) setQuotaSizeLocked(size uint64) {
 // findRefillLocked returns the range that covers most of the file's growth to finalSize in session, or nil.
 func (file *File) findRefillLocked(session *router.Session, finalSize uint64) (best *metapb.RefillRange) {
 	for descriptor, reservingSession := range file.quota.refillers {
-		refill := descriptor.refill.Load()
-		if reservingSession != session && refill.GetOverlap(file.quota.size, finalSize) > best.GetOverlap(file.quota.size, finalSize) {
-			best = refill
+		refill, next := descriptor.refill.Load(), descriptor.nextRefill
+		if reservingSession == session {
+			refill = nil
+		} else if next != nil && next.Start == refill.End {
+			refill = &metapb.RefillRange{Start: refill.Start, End: next.End}
+		}
+		for _, candidate := range [...]*metapb.RefillRange{refill, next} {
+			if candidate.GetOverlap(file.quota.size, finalSize) > best.GetOverlap(file.quota.size, finalSize) {
+				best = candidate
+			}
 		}
 	}
 	return best
@@ -107,13 +122,19 @@ func (file *File) finishTrimLocked(finished *commit, err error) {
 	if err != nil || descriptor == nil || descriptor.isReleased {
 		return
 	}
-	previous := descriptor.refill.Load()
+	// An unfinished overwrite covers the sizes up to overwriteEnd.
+	previous, overwriteEnd := descriptor.refill.Load(), uint64(0)
 	if previous != nil && previous.Start == 0 {
-		return // An unfinished overwrite covers the whole file.
+		previous, overwriteEnd = descriptor.nextRefill, previous.End
 	}
 	end := max(previous.GetEnd(), trimmed.previousSize)
 	length := previous.GetOverlap(trimmed.previousSize, end) + trimmed.freedExcessSize
-	descriptor.setRefillLocked(max(end-min(end, length), file.quota.size, 1), end, nil)
+	start := max(end-min(end, length), file.quota.size, overwriteEnd, 1)
+	if overwriteEnd == 0 {
+		descriptor.setRefillLocked(start, end, nil)
+	} else if trimmed.previousSize > overwriteEnd && start < end {
+		descriptor.nextRefill = &metapb.RefillRange{Start: start, End: end}
+	}
 }
 
 // commitTrims precedes growth that a quota may refuse. It waits for the buffered trims in the tenant of account, which may be nil.
