@@ -80,3 +80,19 @@ The same review, by a model that wrote none of them, of `40fb06e0` and each late
 | `expected_failures.txt` | Six fixed scripts left it, and three narrower cases joined it | Accepted: those six changed at most in wording |
 
 The other changes add cases or follow a changed signature.
+
+## Changes from `bcb6b7e6` to `06d4eabd`, and three older ones
+
+A model that wrote none of them compared each with its previous form, by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `repeated_partial_overwrite_loses_tail` | Three more cases, with only the size checked | Repaired. `posix_fallocate` restored the size, so that case passed if its write failed, and each passed if a call failed before the truncation. It now requires no error, and the new content |
+| `new_session_ends_overwrite_reservation` | Merged with `new_session_refuses_preallocated_overwrite`, and its files are sparse | Accepted: all five cases and both waits remain, and holes count toward a quota. The small writes cover 8 MiB instead of 1, and an error of `close` fails every case |
+| `follower_reads_partial_record_after_loss` | Replaces the scripts for a restart and for a session's end | Stricter: both faults remain, with cached readers too. It cannot pass if the record was saved, and its control accepts no error |
+| `ignored_write_error_publishes_a_part`, and its variant on another mount | Their steps moved to `lost_uploads.py` | Accepted: the calls and the assertion are the same |
+| `lost_create_leaves_no_file` | After a daemon restart, the first append to three more names must fail | Accepted: the manual changed with it, and the second append must still succeed |
+| `expected_failures.txt` | Four scripts left it | Accepted: two are unchanged, and the others are in this table |
+| `killed_close_counts_as_failed` | It uses the library's `sum_metric` | Accepted: the same sums, which now also parse an exponent |
+| `directory_fsync_misses_create_lost_with_daemon` | It uses the shared setup, which leaves the directory empty | Stricter: it passed if its `open` failed, and now starts again or ends with `ERROR` |
+| `hidden_caller_detaches_nested_mount` | Its create follows the restart at once, not 3 s after the kill | Accepted: that is within the previous daemon's timeouts, where only the kept name protects the mount. The variant with a hard link covers the time after them |

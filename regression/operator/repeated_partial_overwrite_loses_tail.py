@@ -3,10 +3,9 @@
 Trigger: the limit is below the usage. A program updates a header, truncates the file after it, and 5 s later writes as many bytes as it has removed.
 It does so again without the wait, with posix_fallocate, and across a restart of the daemon.
 Promise: a quota refuses only growth, so an overwrite of the same size succeeds.
-Expected: the file has its previous size. With --control, the truncation precedes the update of the header.
+Expected: no call fails, and the file has the new content. With --control, the truncation precedes the update of the header.
 """
 
-import contextlib
 import os
 import time
 
@@ -29,15 +28,19 @@ def check(is_control: bool) -> None:
             "restart": lambda descriptor: (os.fsync(descriptor), cluster.restart_daemon("east-0")),
         }
         for name, run_step in steps_before_write.items():
-            with contextlib.suppress(OSError), open(directory / "image", "r+b", buffering=0) as file:
-                if is_control:
-                    file.truncate(len(HEADER))
-                file.write(HEADER)
-                file.truncate()
-                run_step(file.fileno())
-                file.write(bytes(FILE_SIZE - len(HEADER)))
-            if (size := (cluster.west / "blog/image").stat().st_size) != FILE_SIZE:
-                raise PromiseBroken(f"an overwrite that leaves {FILE_SIZE} bytes ({name})", f"{size} bytes")
+            tail = os.urandom(FILE_SIZE - len(HEADER))
+            try:
+                with open(directory / "image", "r+b", buffering=0) as file:
+                    if is_control:
+                        file.truncate(len(HEADER))
+                    file.write(HEADER)
+                    file.truncate()
+                    run_step(file.fileno())
+                    file.write(tail)
+            except OSError as error:
+                raise PromiseBroken(f"an overwrite without an error ({name})", str(error)) from error
+            if (content := (cluster.west / "blog/image").read_bytes()) != HEADER + tail:
+                raise PromiseBroken(f"the {FILE_SIZE} bytes of the overwrite ({name})", f"{len(content)} other bytes")
 
 
 run_script(check)
