@@ -59,6 +59,7 @@ Bugs:
 - [An ignored error published a part of a file](bug-ignored-error-publishes-a-part.md)
 - [`cp -f`, rsync and Node copy an incomplete file over a saved one (open)](bug-late-copy-by-common-programs.md)
 - [A write after a lost create did not count as lost content](bug-late-first-write-publishes-a-part.md)
+- [GNU dd used up the refusal after a lost create](bug-dd-repeats-refused-create.md)
 - [Failed commits, lost writes and a full volume](failed-commits.md)
 - [Which incomplete files cannot be read](first-save-rule.md)
 - [Writer registration is removed](writer-registration-removed.md)
@@ -429,6 +430,7 @@ Bugs:
 - [A truncated file grew back beyond the quota](bug-truncated-file-regrows-beyond-quota.md)
 - [Truncations that kept or freed the wrong quota](bug-open-truncations-under-quota.md)
 - [Refill ranges: a trimmed tail could not be written again](refill-ranges.md)
+- [The quota of an overwrite lags its close, and is not kept before finalization (open)](bug-closed-overwrite-keeps-quota.md)
 - [Large appends exceeded a quota several times over](bug-large-appends-exceed-quota.md)
 - [Space that another shard had freed was refused](bug-freed-quota-is-refused.md)
 - [An append past 1 PiB was lost, and failed unrelated locks](bug-append-past-size-limit.md)
