@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kivane/kivo/internal/client/metareader"
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/client/watchfeed"
@@ -80,17 +82,15 @@ type Watcher struct {
 	// unsent holds the polls for which replies has no room yet.
 	unsent []*metapb.Request
 	cursor string
-	// listing is set while the feed waits for it.
+	// listing is set while the feed waits for it. An interrupted Next keeps its progress.
 	listing *fileListing
 }
 
-// fileListing outlives the call that starts it, so that an interrupted Next keeps its progress.
+// fileListing takes no lease, and does not use the cache.
 type fileListing struct {
-	cancel context.CancelFunc
-	// files and err are set before done is closed.
-	done  chan struct{}
-	files []DirectoryEntry
-	err   error
+	// request is that of the page that replies will receive.
+	request *metapb.ReadDirectory
+	replies chan router.Reply
 }
 
 type pollReply struct {
@@ -100,7 +100,7 @@ type pollReply struct {
 
 // Watch is [InodeClient.Watch] for the directory at path.
 func (client *Client) Watch(ctx context.Context, path, cursor string) (watcher *Watcher, err error) {
-	err = client.runOnInode(ctx, "watch", path, true, func(attributes Attributes) (err error) {
+	err = client.runOnInode(metareader.WithoutLeases(ctx), "watch", path, true, func(attributes Attributes) (err error) {
 		watcher, err = client.inodes.Watch(ctx, attributes.Inode, cursor)
 		return err
 	})
@@ -112,7 +112,8 @@ func (client *Client) Watch(ctx context.Context, path, cursor string) (watcher *
 //
 // It fails with EINVAL for a damaged cursor, and EMFILE if the client has too many watchers.
 func (inodes *InodeClient) Watch(ctx context.Context, directory Inode, cursor string) (*Watcher, error) {
-	if err := inodes.checkWatchable(ctx, directory); err != nil {
+	// A watcher holds no lease, because a writer would wait for it while its process is stopped.
+	if err := inodes.checkWatchable(metareader.WithoutLeases(ctx), directory); err != nil {
 		return nil, err
 	}
 	shardCount := len(inodes.router.ClusterMap().GetShards())
@@ -179,27 +180,25 @@ func (watcher *Watcher) Close() {
 		watcher.cursor, watcher.feed = watcher.feed.GetCursor(), nil
 		watcher.inodes.watcherCount.Add(-1)
 	}
-	if watcher.listing != nil {
-		watcher.listing.cancel()
-		watcher.listing = nil
-	}
+	watcher.listing = nil
 }
 
-// advanceFeed gives the feed the listing that it needs, or one response.
+// advanceFeed gives the feed one response.
 func (watcher *Watcher) advanceFeed(ctx context.Context) error {
 	if failure := watcher.feed.GetFailure(); failure != nil {
 		return &causeError{failure.Errno, failure.Cause}
 	}
 	session, err := watcher.inodes.router.WaitForSession(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return convertError(err)
-	case watcher.feed.NeedsListing():
-		err = watcher.listFiles(ctx)
-	default:
-		err = watcher.receivePage(ctx, session)
 	}
-	switch {
+	if !watcher.feed.NeedsListing() {
+		watcher.listing = nil
+	} else if watcher.listing == nil {
+		watcher.feed.BeginListing()
+		watcher.requestListingPage(session, &metapb.ReadDirectory{})
+	}
+	switch err = watcher.receivePage(ctx, session); {
 	case watcher.feed.GetFailure() != nil:
 		return nil
 	case errors.Is(err, router.ErrSessionEnded):
@@ -210,44 +209,37 @@ func (watcher *Watcher) advanceFeed(ctx context.Context) error {
 	return convertError(err)
 }
 
-func (watcher *Watcher) startListing(ctx context.Context) *fileListing {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	listing := &fileListing{cancel: cancel, done: make(chan struct{})}
-	go func() {
-		defer close(listing.done)
-		defer cancel()
-		listing.err = watcher.inodes.visitEntries(ctx, watcher.directory, func(entry DirectoryEntry) error {
-			if entry.Type == syscall.S_IFREG {
-				listing.files = append(listing.files, entry)
-			}
-			if len(listing.files) > watchfeed.MaxFileCount {
-				return syscall.EOVERFLOW
-			}
-			return nil
-		})
-	}()
-	return listing
+func (watcher *Watcher) requestListingPage(session *router.Session, page *metapb.ReadDirectory) {
+	page.Directory, page.Limit = uint64(watcher.directory), maxPageEntryCount
+	listing := &fileListing{page, make(chan router.Reply, 1)}
+	watcher.listing = listing
+	request := &metapb.Request{
+		Shard: uint32(volume.InodeID(watcher.directory).Shard()), IsUncached: true, Kind: &metapb.Request_ReadDirectory{ReadDirectory: page},
+	}
+	if err := session.Send(request, func(reply router.Reply) { listing.replies <- reply }); err != nil {
+		listing.replies <- router.Reply{Err: err}
+	}
 }
 
-func (watcher *Watcher) listFiles(ctx context.Context) error {
-	if watcher.listing == nil {
-		watcher.listing = watcher.startListing(ctx)
-	}
-	listing := watcher.listing
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-listing.done:
-	}
+// handleListingPage passes reply to the feed, and requests the next page. After an error the listing starts again.
+func (watcher *Watcher) handleListingPage(session *router.Session, reply router.Reply) error {
+	request, response := watcher.listing.request, reply.Response
 	watcher.listing = nil
-	return watcher.feed.SetListing(func(addFile func(string, volume.InodeID) error) error {
-		for _, file := range listing.files {
-			if err := addFile(file.Name, volume.InodeID(file.Inode)); err != nil {
-				return err
-			}
-		}
-		return listing.err
-	})
+	if errno := response.GetErrno(); errno != 0 {
+		return syscall.Errno(errno)
+	} else if reply.Err != nil {
+		return reply.Err
+	}
+	next := &metapb.ReadDirectory{AfterName: request.AfterName, StartIndex: cmp.Or(request.StartIndex, response.GetIndex())}
+	entries := make([]*metapb.DirectoryEntry, len(response.GetNames()))
+	for index, fact := range response.GetNames() {
+		entries[index], next.AfterName = fact.GetEntry(), fact.GetEntry().GetName()
+	}
+	if !response.GetIsEndOfDirectory() {
+		watcher.requestListingPage(session, next)
+	}
+	watcher.feed.AddListingPage(entries, response.GetIsEndOfDirectory())
+	return nil
 }
 
 // receivePage sends the due polls, and waits for one reply. The polls that a gap has outdated may take up room in replies for a second.
@@ -260,9 +252,15 @@ func (watcher *Watcher) receivePage(ctx context.Context, session *router.Session
 		}
 		watcher.pollCount++
 	}
+	var listingReplies chan router.Reply
+	if watcher.listing != nil {
+		listingReplies = watcher.listing.replies
+	}
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
+	case reply := <-listingReplies:
+		return watcher.handleListingPage(session, reply)
 	case reply := <-watcher.replies:
 		watcher.pollCount--
 		watcher.feed.HandleResponse(reply.request, reply.Response)

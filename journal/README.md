@@ -441,6 +441,7 @@ Bugs:
 
 - [Overlapping restores left temporary links](bug-overlapping-restores-leave-links.md)
 - [A watcher stalled after a gap, or exited after a restart](bug-watch-stalls-or-exits.md)
+- [A watcher reordered events, failed to start, and delayed a writer](bug-watch-order-and-start.md)
 - [The loop for `kivo watch` lost events](bug-watch-recipe-loses-events.md)
 - [`kivo extract` read archives unlike tar and unzip](bug-extract-differs-from-tar-and-unzip.md)
 - [The web guide answered 200 before a checked save](bug-web-guide-answers-before-save.md)

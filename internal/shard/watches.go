@@ -146,13 +146,17 @@ func (replica *Replica) getPollResponse(poll *watchPoll, releasedIndex uint64, p
 	case page.IsGap && !replica.hasLease(replica.now):
 		// A restarted replica has no lease for a while. Its clients move on to one that still has the changes.
 		return &metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE}
-	case page.IsGap, len(page.Changes) > 0, request.After == nil, request.IsImmediate && hasArrivalState, poll.isExpired(replica.now):
+	case page.IsGap, len(page.Changes) > 0, request.After == nil, request.IsImmediate && hasArrivalState && reachesEntryEnd(page.End, poll.arrivalIndex), poll.isExpired(replica.now):
 		return &metapb.Response{Index: poll.arrivalIndex, ChangePage: page}
 	}
 	return nil
 }
 
-// readChangePage returns the first changes for the request's directory after key.after, up to the entry at releasedIndex.
+func reachesEntryEnd(position *metapb.WatchPosition, index uint64) bool {
+	return position.GetIndex() > index || position.GetIndex() == index && position.GetChangeCount() == 0
+}
+
+// readChangePage returns the first changes for the request's directory after key.after, up to the entry at releasedIndex or an unresolved transaction.
 func (replica *Replica) readChangePage(request *metapb.WatchDirectory, key pageKey, releasedIndex uint64) *metapb.ChangePage {
 	log, inode := replica.state.ChangeLog, volume.InodeID(request.Directory)
 	if !log.HasAllAfter(key.after) {
@@ -167,8 +171,14 @@ func (replica *Replica) readChangePage(request *metapb.WatchDirectory, key pageK
 		if position.Index > releasedIndex {
 			break
 		}
-		if directory != inode && directory != changelog.AnyDirectory {
+		if directory != inode && directory != changelog.AnyDirectory || record.GetStatus() == changelog.StatusAborted {
 			continue
+		}
+		if record.GetStatus() == changelog.StatusPrepared {
+			if page.End = replica.encodeWatchPosition(position.Index-1, 0); position.Number > 1 {
+				page.End = replica.encodeWatchPosition(position.Index, position.Number-1)
+			}
+			return page
 		}
 		if key.tenant != 0 && record.GetTenant() != key.tenant {
 			if directory.Shard() == replica.id && directory == inode && replica.isTenantDirectory(inode, key.tenant) {

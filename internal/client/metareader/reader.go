@@ -77,10 +77,17 @@ func (reader *Reader) send(request *metapb.Request, handleReply func(router.Repl
 	}
 }
 
+type withoutLeasesKey struct{}
+
+// WithoutLeases returns a context whose lookups and reads of inodes take no new lease.
+func WithoutLeases(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutLeasesKey{}, true)
+}
+
 // fetch sends a read about inode to its shard, and caches the facts of the response.
 func (reader *Reader) fetch(ctx context.Context, inode volume.InodeID, request *metapb.Request) (*metapb.Response, metacache.Stamp, error) {
 	reader.misses.Inc()
-	request.Shard = uint32(inode.Shard())
+	request.Shard, request.IsUncached = uint32(inode.Shard()), ctx.Value(withoutLeasesKey{}) != nil
 	stamp := reader.cache.NewStamp()
 	response, err := reader.getSession().Call(ctx, request, func(reply router.Reply) { reader.install(reply, stamp) })
 	if errno := response.GetErrno(); errno != 0 {

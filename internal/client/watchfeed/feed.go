@@ -18,15 +18,14 @@ import (
 const (
 	// MaxFileCount bounds the regular files of a watched directory, whose names a feed keeps.
 	MaxFileCount = 4 << 20
-	// maxStartCount bounds the consecutive starts that meet a gap before they are complete.
-	maxStartCount = 8
+	// maxListingChangeCount bounds the changes that a feed collects while the directory is listed.
+	maxListingChangeCount = 1 << 20
 )
 
 // The causes of a Failure.
 var (
 	ErrDirectoryRemoved = errors.New("the directory has been removed")
 	errTooManyFiles     = fmt.Errorf("the directory has more than %d regular files", MaxFileCount)
-	errTooManyChanges   = errors.New("the shard's change log overflows while the directory is listed")
 	errRefused          = errors.New("a replica has refused the watch")
 )
 
@@ -52,7 +51,7 @@ type phase uint8
 const (
 	// phaseLocating asks the home shard for its position. A feed that has a cursor skips it.
 	phaseLocating phase = iota
-	// phaseListing awaits the directory's files.
+	// phaseListing awaits the directory's files. It reads the changes after each page, so that the shard's log need not outlast the listing.
 	phaseListing
 	// phaseCatchingUp reads all changes up to the end of the listing. Undoing them yields the files at the position.
 	phaseCatchingUp
@@ -72,8 +71,9 @@ type Feed struct {
 	files   fileNames
 	// catchUpIndex is 0, or an index of the home shard that is at least that of the listing.
 	catchUpIndex uint64
-	startCount   int
-	hasGap       bool
+	// isPollDue is set during phaseListing if the home shard may have changes beyond its last page.
+	isPollDue bool
+	hasGap    bool
 	// events are ready for TakeEvent. cursor precedes them.
 	events  []Event
 	cursor  string
@@ -115,9 +115,6 @@ func New(directory volume.InodeID, cursor string, shardCount int) (*Feed, error)
 func (feed *Feed) restart() {
 	feed.phase, feed.sources, feed.files, feed.catchUpIndex = phaseLocating, nil, newFileNames(), 0
 	feed.home = feed.addSource(feed.directory.Shard())
-	if feed.startCount++; feed.startCount > maxStartCount {
-		feed.failure = &Failure{syscall.EOVERFLOW, errTooManyChanges}
-	}
 }
 
 // addSource returns the source of shard, which may be new.
@@ -157,6 +154,8 @@ func (feed *Feed) needsPoll(current *source) bool {
 	switch feed.phase {
 	case phaseLocating, phaseCatchingUp:
 		return current == feed.home
+	case phaseListing:
+		return current == feed.home && feed.isPollDue && len(current.changes) < maxListingChangeCount
 	case phaseJoining:
 		return current.end == nil
 	case phaseRunning:
@@ -183,6 +182,7 @@ func (feed *Feed) HandleResponse(request *metapb.Request, response *metapb.Respo
 		feed.hasGap = feed.cursor != ""
 		feed.restart()
 	default:
+		feed.isPollDue = feed.phase == phaseListing && len(page.GetChanges()) > 0
 		if current.changes, current.end = append(current.changes, page.GetChanges()...), page.GetEnd(); len(current.changes) == 0 {
 			current.position = current.end
 		}
@@ -215,35 +215,37 @@ func (feed *Feed) advancePhase(arrivalIndex uint64) {
 		if feed.hasGap {
 			feed.events = append(feed.events, Event{Cursor: feed.encodePositions()})
 		}
-		feed.phase, feed.startCount, feed.hasGap = phaseRunning, 0, false
+		feed.phase, feed.hasGap = phaseRunning, false
 	}
 	if feed.IsRunning() && len(feed.events) == 0 {
 		feed.cursor = feed.encodePositions()
 	}
 }
 
-// NeedsListing reports whether the feed awaits SetListing. That listing must begin after this call.
+// NeedsListing reports whether the feed awaits a listing. That must begin after this call, and is outdated once this reports false.
 func (feed *Feed) NeedsListing() bool { return feed.phase == phaseListing && feed.failure == nil }
 
-// SetListing calls list, which passes each regular file of the directory to addFile until that fails. After an error the feed still needs a listing, or has ended.
-func (feed *Feed) SetListing(list func(addFile func(name string, file volume.InodeID) error) error) error {
-	feed.files = newFileNames()
-	err := list(func(name string, file volume.InodeID) error {
-		feed.files.setName(name, file)
-		return feed.checkFileCount()
-	})
-	if err == nil {
-		feed.phase = phaseCatchingUp
+// BeginListing discards the pages of an incomplete listing.
+func (feed *Feed) BeginListing() { feed.files = newFileNames() }
+
+// AddListingPage takes the next entries of the directory. It requires NeedsListing.
+func (feed *Feed) AddListingPage(entries []*metapb.DirectoryEntry, isEnd bool) {
+	for _, entry := range entries {
+		if entry.GetType() == syscall.S_IFREG {
+			feed.files.setName(string(entry.GetName()), volume.InodeID(entry.GetInode()))
+		}
 	}
-	return err
+	feed.checkFileCount()
+	if feed.isPollDue = !isEnd; isEnd {
+		// catchUpIndex must come from a poll that follows the listing.
+		feed.phase, feed.home.request = phaseCatchingUp, nil
+	}
 }
 
-func (feed *Feed) checkFileCount() error {
-	if len(feed.files.byName) <= MaxFileCount {
-		return nil
+func (feed *Feed) checkFileCount() {
+	if len(feed.files.byName) > MaxFileCount {
+		feed.failure = &Failure{syscall.EOVERFLOW, errTooManyFiles}
 	}
-	feed.failure = &Failure{syscall.EOVERFLOW, errTooManyFiles}
-	return errTooManyFiles
 }
 
 // TakeEvent returns the next event, if there is one without a further response.
@@ -289,7 +291,7 @@ func (feed *Feed) addEvents(change *metapb.DirectoryChange) {
 		feed.events = append(feed.events, Event{change.Kind, name, string(change.OldName), volume.InodeID(change.Inode), change.Type, feed.cursor})
 	}
 	feed.files.applyChange(change)
-	_ = feed.checkFileCount() // It ends the feed after this event.
+	feed.checkFileCount() // It ends the feed after this event.
 	if cursor := feed.encodePositions(); len(names) > 0 {
 		feed.events[len(names)-1].Cursor = cursor
 	} else {

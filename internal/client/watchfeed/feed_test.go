@@ -27,7 +27,7 @@ func newPage(end *metapb.WatchPosition, changes ...*metapb.DirectoryChange) *met
 func setListing(t *testing.T, feed *Feed, name string) {
 	t.Helper()
 	require.True(t, feed.NeedsListing())
-	require.NoError(t, feed.SetListing(func(addFile func(string, volume.InodeID) error) error { return addFile(name, testFile) }))
+	feed.AddListingPage([]*metapb.DirectoryEntry{{Name: []byte(name), Inode: uint64(testFile), Type: syscall.S_IFREG}}, true)
 }
 
 func TestSaveHasTheNameOfItsTimeAlthoughTheRenameIsOnALaterPage(t *testing.T) {
@@ -53,17 +53,41 @@ func TestSaveHasTheNameOfItsTimeAlthoughTheRenameIsOnALaterPage(t *testing.T) {
 	}
 }
 
-func TestStartFailsIfTheChangeLogKeepsOverflowing(t *testing.T) {
+func TestOverflowsDuringStartYieldOneGap(t *testing.T) {
+	feed, err := New(volume.RootInode, encodeCursor(&metapb.WatchCursor{Directory: 1, Shards: []uint32{0}, Positions: []*metapb.WatchPosition{{Index: 1}}}), 1)
+	require.NoError(t, err)
+	for range 100 {
+		setListing(t, feed, "file")
+		answerPoll(t, feed, 2, &metapb.ChangePage{IsGap: true})
+		answerPoll(t, feed, 2, newPage(&metapb.WatchPosition{Index: 2}))
+	}
+	setListing(t, feed, "file")
+	answerPoll(t, feed, 2, newPage(&metapb.WatchPosition{Index: 2}))
+	event, isPresent := feed.TakeEvent()
+	require.True(t, isPresent)
+	require.Equal(t, metapb.ChangeKind_CHANGE_KIND_UNSPECIFIED, event.Kind)
+	_, isPresent = feed.TakeEvent()
+	require.False(t, isPresent)
+}
+
+func TestPositionAdvancesDuringListing(t *testing.T) {
 	feed, err := New(volume.RootInode, "", 1)
 	require.NoError(t, err)
-	for range maxStartCount {
-		require.Nil(t, feed.GetFailure())
-		answerPoll(t, feed, 1, newPage(&metapb.WatchPosition{Index: 1}))
-		setListing(t, feed, "file")
-		answerPoll(t, feed, 1, &metapb.ChangePage{IsGap: true})
-	}
-	require.Equal(t, syscall.EOVERFLOW, feed.GetFailure().Errno)
+	answerPoll(t, feed, 1, newPage(&metapb.WatchPosition{Index: 1}))
+	require.Empty(t, feed.TakeRequests(), "a listing of one page needs no further poll")
+	feed.AddListingPage(nil, false)
+	answerPoll(t, feed, 5, newPage(&metapb.WatchPosition{Index: 5}))
 	require.Empty(t, feed.TakeRequests())
+
+	feed.AddListingPage(nil, false)
+	early := feed.TakeRequests()
+	require.Len(t, early, 1)
+	require.EqualValues(t, 5, early[0].GetWatchDirectory().After.Index)
+	setListing(t, feed, "file")
+	feed.HandleResponse(early[0], &metapb.Response{Index: 6, ChangePage: newPage(&metapb.WatchPosition{Index: 6})})
+	require.False(t, feed.IsRunning(), "that poll may precede the last page")
+	answerPoll(t, feed, 7, newPage(&metapb.WatchPosition{Index: 7}))
+	require.True(t, feed.IsRunning())
 }
 
 // FuzzCursor gives the checksum to arbitrary messages, so that they reach the feed.

@@ -36,6 +36,9 @@ const (
 	headerSize         = 48
 	// typeShift is the number of bits below S_IFMT.
 	typeShift = 12
+	// The byte at kindOffset has the Status above the kind.
+	statusShift = 6
+	kindMask    = 1<<statusShift - 1
 )
 
 // AnyDirectory is the directory of a change of a file whose inode does not name all the directories that link it.
@@ -71,9 +74,11 @@ type Log struct {
 	segments []segment
 	// start is the position after which the log has every change.
 	start Position
-	// last is that of the newest change, and lastDirectories has the directories of its entry's changes.
+	// last is at least that of the newest change. lastDirectories has the directories of the changes that its entry has added or resolved.
 	last            Position
 	lastDirectories []volume.InodeID
+	// intents has the unresolved transactions whose prepare has added changes.
+	intents map[IntentID]intent
 }
 
 type segment struct {
@@ -86,12 +91,19 @@ func New(appliedIndex uint64) *Log { return &Log{start: GetEntryEnd(appliedIndex
 
 // Add appends a change of the entry at index. It does nothing if log is nil.
 func (log *Log) Add(index uint64, change Change) {
-	if log == nil {
-		return
+	if log != nil {
+		log.addRecord(index, change, StatusCommitted)
 	}
+}
+
+func (log *Log) beginEntry(index uint64) {
 	if log.last.Index != index {
 		log.last, log.lastDirectories = Position{Index: index}, log.lastDirectories[:0]
 	}
+}
+
+func (log *Log) addRecord(index uint64, change Change, status Status) {
+	log.beginEntry(index)
 	log.lastDirectories = append(log.lastDirectories, change.Directory)
 	log.last.Number++
 	var header [headerSize]byte
@@ -101,7 +113,7 @@ func (log *Log) Add(index uint64, change Change) {
 	binary.LittleEndian.PutUint64(header[replacedFileOffset:], change.ReplacedFile)
 	binary.LittleEndian.PutUint64(header[tenantOffset:], change.Tenant)
 	binary.LittleEndian.PutUint32(header[numberOffset:], log.last.Number)
-	header[kindOffset], header[typeOffset] = byte(change.Kind), byte(change.Type>>typeShift)
+	header[kindOffset], header[typeOffset] = byte(change.Kind)|byte(status)<<statusShift, byte(change.Type>>typeShift)
 	header[nameSizeOffset], header[oldNameSizeOffset] = byte(len(change.Name)), byte(len(change.OldName))
 	tail := log.reserveSpace(headerSize + len(change.Name) + len(change.OldName))
 	tail.records, tail.last = append(append(append(tail.records, header[:]...), change.Name...), change.OldName...), log.last
@@ -115,12 +127,15 @@ func (log *Log) reserveSpace(size int) *segment {
 		log.segments = append(log.segments, segment{records: make([]byte, 0, segmentSize)})
 	default:
 		oldest := log.segments[0]
-		log.start, log.segments = oldest.last, append(slices.Delete(log.segments, 0, 1), segment{records: oldest.records[:0]})
+		if log.start.IsBefore(oldest.last) {
+			log.start = oldest.last
+		}
+		log.segments = append(slices.Delete(log.segments, 0, 1), segment{records: oldest.records[:0]})
 	}
 	return &log.segments[len(log.segments)-1]
 }
 
-// GetDirectories returns the directory of each change of the last applied entry, which has index. The result is valid until the next Add.
+// GetDirectories returns the directory of each change that the last applied entry, which has index, has added or resolved. The result is valid until the next Add.
 func (log *Log) GetDirectories(index uint64) []volume.InodeID {
 	if log.last.Index != index {
 		return nil
@@ -169,7 +184,7 @@ func (record Record) GetTenant() volume.TenantID {
 func (record Record) Decode() *metapb.DirectoryChange {
 	names, nameSize := slices.Clone(record[headerSize:]), record[nameSizeOffset]
 	return &metapb.DirectoryChange{
-		Kind: metapb.ChangeKind(record[kindOffset]), Name: names[:nameSize], OldName: names[nameSize:], Type: uint32(record[typeOffset]) << typeShift,
+		Kind: metapb.ChangeKind(record[kindOffset] & kindMask), Name: names[:nameSize], OldName: names[nameSize:], Type: uint32(record[typeOffset]) << typeShift,
 		Inode: binary.LittleEndian.Uint64(record[inodeOffset:]), ReplacedFile: binary.LittleEndian.Uint64(record[replacedFileOffset:]),
 	}
 }

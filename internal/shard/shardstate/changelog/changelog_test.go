@@ -58,3 +58,31 @@ func BenchmarkAdd(b *testing.B) {
 		log.Add(index, change)
 	}
 }
+
+func TestIntentKeepsThePositionOfItsPrepare(t *testing.T) {
+	const directory, otherDirectory volume.InodeID = 5, 6
+	log, change := New(0), Change{Kind: metapb.ChangeKind_CHANGE_KIND_MOVED_IN, Directory: directory}
+	listStatuses := func() (statuses []Status) {
+		for record := range log.ScanAfter(Position{}) {
+			require.Equal(t, change.Kind, record.Decode().Kind)
+			statuses = append(statuses, record.GetStatus())
+		}
+		return statuses
+	}
+	log.Add(1, change)
+	log.AddIntent(1, IntentID{Number: 1}, []Change{change, change})
+	log.AddIntent(2, IntentID{Number: 2}, []Change{change})
+	log.Add(3, Change{Kind: change.Kind, Directory: otherDirectory})
+	require.True(t, log.ResolveIntent(4, IntentID{Number: 2}, StatusCommitted))
+	require.Equal(t, []volume.InodeID{directory}, log.GetDirectories(4))
+	require.Equal(t, []Status{StatusCommitted, StatusPrepared, StatusPrepared, StatusCommitted, StatusCommitted}, listStatuses())
+	require.True(t, log.ResolveIntent(5, IntentID{Number: 1}, StatusAborted))
+	require.Equal(t, []Status{StatusCommitted, StatusAborted, StatusAborted, StatusCommitted, StatusCommitted}, listStatuses())
+	require.False(t, log.ResolveIntent(6, IntentID{Number: 1}, StatusCommitted))
+
+	log.SkipEntry(6)
+	for range MaxSize/headerSize - 1 {
+		log.Add(7, change)
+	}
+	require.False(t, log.HasAllAfter(GetEntryEnd(5)))
+}

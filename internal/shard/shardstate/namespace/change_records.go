@@ -42,8 +42,45 @@ func (m *mutation) recordFileChange(kind metapb.ChangeKind, file *inodeRecord) {
 	m.ChangeLog.Add(m.Index, changelog.Change{Kind: kind, Directory: directory, Inode: attributes.Inode, Type: syscall.S_IFREG, Tenant: attributes.Tenant})
 }
 
-// recordStep records the change of the local name of the step at position. A rename within one directory is one change.
-func (s *stage) recordStep(position int) {
+// listChanges returns the changes of the local names. It follows build.
+func (s *stage) listChanges() (changes []changelog.Change) {
+	for position, step := range s.steps {
+		if s.entries[position] != nil && !posix.IsCheckOnly(step) {
+			if change, isPresent := s.describeStep(position); isPresent {
+				changes = append(changes, change)
+			}
+		}
+	}
+	return changes
+}
+
+func getIntentID(id *metapb.TransactionID) changelog.IntentID {
+	return changelog.IntentID{Session: id.GetSession(), Number: id.GetNumber()}
+}
+
+// recordPrepare follows the build of a transaction with several participants.
+func (s *stage) recordPrepare() {
+	if s.Version.RecordsChangesAtPrepare() {
+		s.ChangeLog.AddIntent(s.Index, getIntentID(s.transaction.Id), s.listChanges())
+	}
+}
+
+// recordCommit records the changes of the local names, unless their prepare has.
+func (s *stage) recordCommit() {
+	switch {
+	case !s.isResolving || !s.Version.RecordsChangesAtPrepare():
+		for _, change := range s.listChanges() {
+			s.ChangeLog.Add(s.Index, change)
+		}
+	case s.ChangeLog.ResolveIntent(s.Index, getIntentID(s.transaction.Id), changelog.StatusCommitted):
+	case len(s.listChanges()) > 0:
+		// The prepare preceded this log or this version. Other replicas may have the changes, and positions must agree with theirs.
+		s.ChangeLog.SkipEntry(s.Index)
+	}
+}
+
+// describeStep returns the change of the local name of the step at position. A rename within one directory is one change.
+func (s *stage) describeStep(position int) (_ changelog.Change, isPresent bool) {
 	step, previous := s.steps[position], s.entries[position]
 	findOtherStep := func(isMatch func(*metapb.EntryStep) bool) *metapb.EntryStep {
 		if index := slices.IndexFunc(s.steps, func(other *metapb.EntryStep) bool { return !posix.IsCheckOnly(other) && isMatch(other) }); index >= 0 {
@@ -61,12 +98,11 @@ func (s *stage) recordStep(position int) {
 		case target == nil:
 			change.Kind = metapb.ChangeKind_CHANGE_KIND_REMOVED
 		case target.Directory == step.Directory:
-			return
+			return change, false
 		default:
 			change.Kind = metapb.ChangeKind_CHANGE_KIND_MOVED_OUT
 		}
-		s.ChangeLog.Add(s.Index, change)
-		return
+		return change, true
 	}
 	switch source := findOtherStep(func(other *metapb.EntryStep) bool { return other.ExpectedInode == step.Inode }); {
 	case source == nil:
@@ -79,7 +115,7 @@ func (s *stage) recordStep(position int) {
 	if previous.Type == syscall.S_IFREG {
 		change.ReplacedFile = previous.Inode
 	}
-	s.ChangeLog.Add(s.Index, change)
+	return change, true
 }
 
 // recordOrphan records the loss of the last link of a directory. That of a file shows in the shard of its name.

@@ -376,9 +376,9 @@ func (s *stage) flush() {
 	for position, step := range s.steps {
 		if s.entries[position] != nil && !posix.IsCheckOnly(step) {
 			s.saveEntry(volume.InodeID(step.Directory), string(step.Name), volume.InodeID(step.Inode), step.Type, getStepOrigin(s.transaction.Entries[position]))
-			s.recordStep(position)
 		}
 	}
+	s.recordCommit()
 	for _, directory := range slices.Compact(s.directories) {
 		s.saveInode(directory)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
+	"github.com/kivane/kivo/internal/shard/shardstate/changelog"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -53,6 +54,7 @@ func (m *mutation) prepare(staged *stage, result *metapb.NamespaceResult) syscal
 	}
 	m.announceChanges(staged.claims...)
 	m.addIntent(transaction, staged.claims)
+	staged.recordPrepare()
 	return 0
 }
 
@@ -140,6 +142,7 @@ func (m *mutation) resolve(resolution *metapb.Resolution) {
 	} else {
 		m.announceChanges(claims...)
 		kv.Delete(m.store, makeTransactionKey(tableIntents, id))
+		m.ChangeLog.ResolveIntent(m.Index, getIntentID(id), changelog.StatusAborted)
 	}
 	for _, claim := range claims {
 		m.unlockKey(id, claim.key)
