@@ -26,5 +26,6 @@ A prune on S3 reads the catalog once more. A repository gets the check of its lo
 In `regression/operator/`: `backup_succeeds_on_unmounted_disk.py`, `s3_*.py`, `verify_by_root_blocks_later_backups.py`, `prune_cannot_free_full_repository.py`,
 `prune_fails_on_full_repository.py` and `concurrent_prunes_fail.py`. `TestPausedHolderOfTheLockFailsAReplacement` and `TestKeyFileMayHavePaddedLines` show the last two rows.
 
-An independent test of the fix found that a pack that is already compacted cannot shrink on a full disk: `prune_cannot_shrink_sparse_pack.py`, an expected failure.
-Punching holes into it is unsafe as it stands, because a concurrent prune can replace it with one whose blocks have other offsets.
+An independent test of the fix found that a pack that is already compacted cannot shrink on a full disk: `prune_cannot_shrink_sparse_pack.py`.
+Punching holes into it by name is unsafe, because a concurrent prune can replace it with one whose blocks have other offsets. So the bitmap is now read through the descriptor that
+punches them. Its blocks are not aligned to pages, so an isolated dead block frees 28 KiB of 32. A pack that is barely half dead, in such blocks, may still not fit (reasoned).

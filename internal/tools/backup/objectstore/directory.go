@@ -133,9 +133,9 @@ func acquireLock(ctx context.Context, file *os.File) error {
 	}
 }
 
-// DiscardRange leaves a file with further links as it is, since those may belong to a copy of the store.
-func (store directoryStore) DiscardRange(name string, offset, size int64) error {
-	file, err := os.OpenFile(store.getPath(name), os.O_WRONLY, 0)
+// DiscardRanges leaves a file with further links as it is, since those may belong to a copy of the store.
+func (store directoryStore) DiscardRanges(name string, header []byte, selectRanges func() []Range) error {
+	file, err := os.OpenFile(store.getPath(name), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
@@ -144,7 +144,15 @@ func (store directoryStore) DiscardRange(name string, offset, size int64) error 
 	if err := syscall.Fstat(int(file.Fd()), &status); err != nil || status.Nlink > 1 {
 		return err
 	}
-	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size))
+	if _, err := io.ReadFull(file, header); err != nil {
+		return err
+	}
+	for _, discarded := range selectRanges() {
+		if err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, discarded.Offset, discarded.Size); err != nil {
+			return os.NewSyscallError("fallocate", err)
+		}
+	}
+	return nil
 }
 
 func (store directoryStore) Replace(ctx context.Context, name string, data []byte, version string) error {

@@ -50,9 +50,13 @@ type VersionedStore interface {
 
 // SparseStore is a Store that can free a part of an object without taking space.
 type SparseStore interface {
-	// DiscardRange may replace the bytes of a range by zeros.
-	DiscardRange(name string, offset, size int64) error
+	// DiscardRanges may replace by zeros the ranges that selectRanges returns. It changes only the version
+	// of the object whose first bytes it has read into header, even if that is replaced meanwhile.
+	DiscardRanges(name string, header []byte, selectRanges func() []Range) error
 }
+
+// Range is a part of an object, in bytes.
+type Range struct{ Offset, Size int64 }
 
 // Open returns the store at location, which is a directory or s3://BUCKET[/PREFIX]. It accesses nothing.
 func Open(location string, options S3Options) (Store, error) {

@@ -92,7 +92,7 @@ func (repository *Repository) Sweep(ctx context.Context, catalog *backuppb.Catal
 	for _, name := range deferredNames {
 		id, _, _ := parsePackName(name)
 		err := repository.compactPack(ctx, id, name, live.packs[id], freedSize)
-		if IsFull(err) && name == id.getName() && repository.discardDeadBlocks(name, live.packs[id]) == nil {
+		if IsFull(err) && repository.discardDeadBlocks(id, name, live.packs[id]) == nil {
 			err = repository.compactPack(ctx, id, name, live.packs[id], freedSize)
 		}
 		if err != nil {
@@ -105,20 +105,33 @@ func (repository *Repository) Sweep(ctx context.Context, catalog *backuppb.Catal
 // IsFull reports whether err means that the file system of a repository has no space.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// discardDeadBlocks frees the blocks of a pack that are not live, which is more than its sparse form needs.
-func (repository *Repository) discardDeadBlocks(name string, live *blockSet) error {
-	store, isSparse := repository.store.(objectstore.SparseStore)
-	if !isSparse {
+// discardDeadBlocks frees the blocks that are not live in the object name, which holds the pack id in either form.
+func (repository *Repository) discardDeadBlocks(id packID, name string, live *blockSet) error {
+	store, canDiscard := repository.store.(objectstore.SparseStore)
+	if !canDiscard {
 		return errors.ErrUnsupported
 	}
-	for index := range maxPackSize / blockSize {
-		if !live.hasBlock(index) {
-			if err := store.DiscardRange(name, int64(index)*blockSize, blockSize); err != nil {
-				return err
+	// A concurrent sweep can replace a sparse pack by one with other offsets, so they come from the header of the file that is changed.
+	var stored blockSet
+	return store.DiscardRanges(name, stored[:], func() (dead []objectstore.Range) {
+		isSparse := name != id.getName()
+		for index := range maxPackSize / blockSize {
+			if live.hasBlock(index) || isSparse && !stored.hasBlock(index) {
+				continue
+			}
+			offset := int64(index * blockSize)
+			if isSparse {
+				offset = int64(stored.locateByte(index * blockSize))
+			}
+			// The blocks of a sparse pack are unaligned, so only a joined range frees the page between two.
+			if last := len(dead) - 1; last >= 0 && dead[last].Offset+dead[last].Size == offset {
+				dead[last].Size += blockSize
+			} else {
+				dead = append(dead, objectstore.Range{Offset: offset, Size: blockSize})
 			}
 		}
-	}
-	return nil
+		return dead
+	})
 }
 
 // compactPack writes the sparse form of the pack that the object name holds, with the live blocks.
