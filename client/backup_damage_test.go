@@ -198,6 +198,34 @@ func TestBackupOfDamagedVolumeHasAllOtherPaths(t *testing.T) {
 	}
 }
 
+func TestIncrementalBackupNamesUnchangedEntryOfDeletedFile(t *testing.T) {
+	// Either a backup has the entry that no link count includes, or the entry loses its link later.
+	for name, isExcessEntry := range map[string]bool{"excess entry": true, "removed link": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithBackupSource(t, testcluster.Options{}, func(t *testing.T, source *backupSource) {
+				const firstPath, secondPath = "blog/outer/inner/file", "blog/outer/second"
+				file := resolveInode(t, source.admin, firstPath)
+				source.requireBackup(backup.CreateOptions{})
+				if isExcessEntry {
+					source.commitInShard(source.outer, &metapb.EntryStep{Directory: uint64(source.outer), Name: []byte("second"), Inode: uint64(file), Type: syscall.S_IFREG})
+				} else {
+					require.NoError(t, source.admin.Link(t.Context(), firstPath, secondPath))
+				}
+				source.contents[secondPath] = source.contents[firstPath]
+				source.requireBackup(backup.CreateOptions{})
+
+				if !isExcessEntry {
+					source.commitInShard(file, newUnlink(source.outer, "second", file))
+				}
+				require.NoError(t, source.admin.Remove(t.Context(), firstPath))
+				delete(source.contents, firstPath)
+				delete(source.contents, secondPath)
+				source.requireBackup(backup.CreateOptions{}, "/"+secondPath)
+			})
+		})
+	}
+}
+
 func TestBackupIsCompleteAfterRepair(t *testing.T) {
 	runWithBackupSource(t, testcluster.Options{}, func(t *testing.T, source *backupSource) {
 		// Only the entry moves, and later only the inode.

@@ -116,7 +116,7 @@ func (snapshot *Snapshot) describePage(ctx context.Context, inodes []Inode, inde
 			if attributes := description.GetAttributes(); attributes != nil {
 				described[indexes[0]] = &SnapshotInode{SymlinkTarget: string(attributes.SymlinkTarget), Description: Description{
 					Attributes: decodeAttributes(attributes, time.Time{}), Xattrs: decodeXattrs(description.Xattrs),
-					extents: description.Extents, hasAllExtents: description.HasAllExtents,
+					extents: description.Extents, hasAllExtents: description.HasAllExtents, HasLostWrites: description.HasLostWrites,
 				}}
 			}
 			indexes = indexes[1:]

@@ -411,6 +411,9 @@ Bugs:
 
 - [An emptied file reserved only its committed size](bug-emptied-file-reserves-committed-size.md)
 - [A backup misjudged its repository](bug-backup-misjudges-repository.md)
+- [An incremental backup missed a name without a file](bug-backup-misses-dangling-entry.md)
+- [A restore dropped the mark of lost writes](bug-restore-drops-lost-writes-mark.md)
+- [A new tenant takes a file with an outside link](bug-tenant-takes-outside-link.md)
 - [A snapshot, or a file in one, was found by too little](bug-snapshot-found-by-too-little.md)
 - [A revocation missed certificates, sessions and nodes](bug-revocation-misses.md)
 - [A revoked administrator's change of an owner could apply late](bug-late-owner-change.md)

@@ -106,8 +106,7 @@ also edited each configuration file. A message that stops the added nodes would 
 
 ## What is left
 
-- If a faulty client removes every link of a file with several names and leaves an entry outside its parent, an incremental run exits 0. `verify` and a restore name that entry.
-- A directory whose only entry is not in its parent is left out with its tree, until `kivo fsck --repair`.
+- A directory whose only entry is not in its parent is left out with its tree, until `kivo fsck --repair`. The run names that entry, and exits with 1.
 - A changed directory is listed in full, so one change in a directory of 10 million entries reads them all.
 - A restore holds the listing of each directory in progress in memory, and a damaged page fails its whole directory.
 - Pages that deletions have left nearly empty are not merged.

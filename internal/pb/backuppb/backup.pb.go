@@ -130,9 +130,11 @@ type Backup struct {
 	// The bytes of the packs that its run wrote.
 	SentSize uint64 `protobuf:"varint,7,opt,name=sent_size,json=sentSize,proto3" json:"sent_size,omitempty"`
 	// Its tree has a Record or a Piece with damage. The next run then compares all rows.
-	IsIncomplete  bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIncomplete bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// Each inode row of its tree has as many entries as its link count says. Otherwise the next run compares all rows.
+	HasBalancedLinks bool `protobuf:"varint,9,opt,name=has_balanced_links,json=hasBalancedLinks,proto3" json:"has_balanced_links,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
@@ -217,6 +219,13 @@ func (x *Backup) GetSentSize() uint64 {
 func (x *Backup) GetIsIncomplete() bool {
 	if x != nil {
 		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *Backup) GetHasBalancedLinks() bool {
+	if x != nil {
+		return x.HasBalancedLinks
 	}
 	return false
 }
@@ -722,7 +731,9 @@ type Attributes struct {
 	ModifyNanoseconds uint32 `protobuf:"varint,10,opt,name=modify_nanoseconds,json=modifyNanoseconds,proto3" json:"modify_nanoseconds,omitempty"`
 	SymlinkTarget     []byte `protobuf:"bytes,11,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	// In order of name.
-	Xattrs        []*Row `protobuf:"bytes,12,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
+	Xattrs []*Row `protobuf:"bytes,12,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
+	// The file cannot be renamed or linked.
+	HasLostWrites bool `protobuf:"varint,13,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +852,13 @@ func (x *Attributes) GetXattrs() []*Row {
 	return nil
 }
 
+func (x *Attributes) GetHasLostWrites() bool {
+	if x != nil {
+		return x.HasLostWrites
+	}
+	return false
+}
+
 // Piece is a range of a file. The ranges that no piece covers are holes.
 type Piece struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -952,7 +970,7 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"\x0flast_run_number\x18\x04 \x01(\x04R\rlastRunNumber\x12-\n" +
 	"\abackups\x18\x05 \x03(\v2\x13.kivo.backup.BackupR\abackups\x12\"\n" +
 	"\x03run\x18\x06 \x01(\v2\x10.kivo.backup.RunR\x03run\x12'\n" +
-	"\x05holds\x18\a \x03(\v2\x11.kivo.backup.HoldR\x05holds\"\x9e\x02\n" +
+	"\x05holds\x18\a \x03(\v2\x11.kivo.backup.HoldR\x05holds\"\xcc\x02\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10unix_nanoseconds\x18\x02 \x01(\x10R\x0funixNanoseconds\x12#\n" +
@@ -963,7 +981,8 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x06 \x01(\x04R\tbyteCount\x12\x1b\n" +
 	"\tsent_size\x18\a \x01(\x04R\bsentSize\x12#\n" +
-	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\"\xb8\x01\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\x12,\n" +
+	"\x12has_balanced_links\x18\t \x01(\bR\x10hasBalancedLinks\"\xb8\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +
@@ -1007,7 +1026,7 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"size_limit\x18\x02 \x01(\x04R\tsizeLimit\x12\x1d\n" +
 	"\n" +
-	"file_limit\x18\x03 \x01(\x04R\tfileLimit\"\x8c\x03\n" +
+	"file_limit\x18\x03 \x01(\x04R\tfileLimit\"\xb4\x03\n" +
 	"\n" +
 	"Attributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
@@ -1023,7 +1042,8 @@ const file_internal_pb_backuppb_backup_proto_rawDesc = "" +
 	"\x12modify_nanoseconds\x18\n" +
 	" \x01(\rR\x11modifyNanoseconds\x12%\n" +
 	"\x0esymlink_target\x18\v \x01(\fR\rsymlinkTarget\x12(\n" +
-	"\x06xattrs\x18\f \x03(\v2\x10.kivo.backup.RowR\x06xattrs\"\xd3\x01\n" +
+	"\x06xattrs\x18\f \x03(\v2\x10.kivo.backup.RowR\x06xattrs\x12&\n" +
+	"\x0fhas_lost_writes\x18\r \x01(\bR\rhasLostWrites\"\xd3\x01\n" +
 	"\x05Piece\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x12\n" +

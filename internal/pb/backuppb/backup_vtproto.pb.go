@@ -68,6 +68,7 @@ func (m *Backup) CloneVT() *Backup {
 	r.ByteCount = m.ByteCount
 	r.SentSize = m.SentSize
 	r.IsIncomplete = m.IsIncomplete
+	r.HasBalancedLinks = m.HasBalancedLinks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -261,6 +262,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.AccessNanoseconds = m.AccessNanoseconds
 	r.ModifySeconds = m.ModifySeconds
 	r.ModifyNanoseconds = m.ModifyNanoseconds
+	r.HasLostWrites = m.HasLostWrites
 	if rhs := m.SymlinkTarget; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -434,6 +436,16 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasBalancedLinks {
+		i--
+		if m.HasBalancedLinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsIncomplete {
 		i--
@@ -945,6 +957,16 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostWrites {
+		i--
+		if m.HasLostWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Xattrs) > 0 {
 		for iNdEx := len(m.Xattrs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Xattrs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1168,6 +1190,9 @@ func (m *Backup) SizeVT() (n int) {
 	if m.IsIncomplete {
 		n += 2
 	}
+	if m.HasBalancedLinks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1384,6 +1409,9 @@ func (m *Attributes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasLostWrites {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1891,6 +1919,26 @@ func (m *Backup) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBalancedLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBalancedLinks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3278,6 +3326,26 @@ func (m *Attributes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3149,6 +3149,8 @@ type EntryDescription struct {
 	// All extents, unless there are too many.
 	Extents       []*Extent `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
 	HasAllExtents bool      `protobuf:"varint,5,opt,name=has_all_extents,json=hasAllExtents,proto3" json:"has_all_extents,omitempty"`
+	// InodeRecord.has_lost_writes. Only a snapshot reports it.
+	HasLostWrites bool `protobuf:"varint,6,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3214,6 +3216,13 @@ func (x *EntryDescription) GetExtents() []*Extent {
 func (x *EntryDescription) GetHasAllExtents() bool {
 	if x != nil {
 		return x.HasAllExtents
+	}
+	return false
+}
+
+func (x *EntryDescription) GetHasLostWrites() bool {
+	if x != nil {
+		return x.HasLostWrites
 	}
 	return false
 }
@@ -5211,7 +5220,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\fdescriptions\x18\x01 \x03(\v2\x1b.kivo.meta.EntryDescriptionR\fdescriptions\"E\n" +
 	"\x0fDescribeRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\fR\x05names\"\xe5\x01\n" +
+	"\x05names\x18\x02 \x03(\fR\x05names\"\x8d\x02\n" +
 	"\x10EntryDescription\x12\x1b\n" +
 	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\x125\n" +
 	"\n" +
@@ -5219,7 +5228,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"attributes\x12(\n" +
 	"\x06xattrs\x18\x03 \x03(\v2\x10.kivo.meta.XattrR\x06xattrs\x12+\n" +
 	"\aextents\x18\x04 \x03(\v2\x11.kivo.meta.ExtentR\aextents\x12&\n" +
-	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xa1\x02\n" +
+	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\x12&\n" +
+	"\x0fhas_lost_writes\x18\x06 \x01(\bR\rhasLostWrites\"\xa1\x02\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vinode_count\x18\x01 \x01(\x04R\n" +
 	"inodeCount\x12\x1d\n" +

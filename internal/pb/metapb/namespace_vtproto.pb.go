@@ -972,6 +972,7 @@ func (m *EntryDescription) CloneVT() *EntryDescription {
 	r.IsAbsent = m.IsAbsent
 	r.Attributes = m.Attributes.CloneVT()
 	r.HasAllExtents = m.HasAllExtents
+	r.HasLostWrites = m.HasLostWrites
 	if rhs := m.Xattrs; rhs != nil {
 		tmpContainer := make([]*Xattr, len(rhs))
 		for k, v := range rhs {
@@ -4322,6 +4323,16 @@ func (m *EntryDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostWrites {
+		i--
+		if m.HasLostWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasAllExtents {
 		i--
 		if m.HasAllExtents {
@@ -7128,6 +7139,9 @@ func (m *EntryDescription) SizeVT() (n int) {
 		}
 	}
 	if m.HasAllExtents {
+		n += 2
+	}
+	if m.HasLostWrites {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -14375,6 +14389,26 @@ func (m *EntryDescription) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasAllExtents = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

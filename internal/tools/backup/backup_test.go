@@ -45,6 +45,38 @@ func TestNewClusterRestoresEveryKindOfInode(t *testing.T) {
 	})
 }
 
+func TestRestoreKeepsMarksOfLostWrites(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		require.NoError(t, errors.Join(f.admin.Mkdir(ctx, "a", 0o755), f.writeAt("intact", 0, 10), f.writeAt("a/small", 0, 10), f.writeAt("large", 0, 2<<20),
+			f.writeAt("linked", 0, 5000), f.admin.Link(ctx, "linked", "a/link")))
+		f.createBackup(backup.CreateOptions{})
+		other := f.startOtherCluster()
+		_, err := f.restore(f.openBackup(f.store, backup.LatestName), other)
+		require.NoError(t, err)
+		for _, name := range []string{"a/small", "large", "linked"} {
+			f.admin.Inodes().MarkLostWrites(f.resolve(name))
+			require.NoError(t, f.admin.Inodes().CommitLostWritesMark(ctx, f.resolve(name)))
+		}
+		created, _ := f.createBackup(backup.CreateOptions{})
+		expected := summarizeSnapshot(t, f.admin, created.SnapshotName)
+		markedPaths := []string{"/a/small", "/large", "/linked", "/a/link"}
+		// The restores meet unmarked copies, marked ones, one that lacks a name, and none.
+		for _, removedPaths := range [][]string{nil, nil, {"/linked"}, {"/a/link"}, markedPaths} {
+			for _, name := range removedPaths {
+				require.NoError(t, other.Remove(ctx, name))
+			}
+			_, err := f.restore(f.openBackup(f.store, created.Name), other)
+			require.NoError(t, err)
+			require.Equal(t, expected, summarizeVolume(t, other))
+			for _, name := range markedPaths {
+				require.ErrorIs(t, other.Rename(ctx, name, "intact"), syscall.EIO, name)
+			}
+		}
+		require.NoError(t, errors.Join(other.Rename(ctx, "intact", "published"), other.Truncate(ctx, "large", 0), other.Rename(ctx, "large", "published")))
+	})
+}
+
 // changeRandomly makes a change that may be invalid, and returns the name that it may have created.
 func (f *fixture) changeRandomly(paths []string) (newPath string) {
 	ctx, existing := f.t.Context(), paths[f.random.IntN(len(paths))]
@@ -85,7 +117,9 @@ func TestBackupsAfterRandomChangesEqualTheirSnapshots(t *testing.T) {
 					require.NoError(t, err)
 				}
 			}
-			created, _ := f.createBackup(backup.CreateOptions{CheckpointInterval: 1})
+			onNotice := func(message string) { require.NotContains(t, message, "link counts", "round %d", round) }
+			created, _ := f.createBackup(backup.CreateOptions{CheckpointInterval: 1, OnNotice: onNotice})
+			require.True(t, created.HasBalancedLinks, "round %d", round)
 			expected[created.Name] = summarizeSnapshot(t, f.admin, created.SnapshotName)
 			result, err := f.prune(f.store, keepCount)
 			require.NoError(t, err)

@@ -71,6 +71,8 @@ type creation struct {
 	baseSnapshotName, keptSnapshotName string
 	// isBaseIncomplete makes the run compare all rows, since the volume may have been repaired, and unchanged damage must be reported again.
 	isBaseIncomplete bool
+	// isBaseBalanced is required for an incremental run. See linkBalance.
+	isBaseBalanced bool
 }
 
 // Create takes a snapshot, and adds it to the repository, which it creates in an empty store. The snapshot stays until the
@@ -149,7 +151,7 @@ func (c *creation) startRun(catalog *backuppb.Catalog) error {
 	} else if !c.IsFull {
 		c.run.Base, c.baseSnapshotName = last.GetRoot(), last.GetSnapshotName()
 	}
-	catalog.Run, c.isBaseIncomplete = c.run, last.GetIsIncomplete()
+	catalog.Run, c.isBaseIncomplete, c.isBaseBalanced = c.run, last.GetIsIncomplete(), last.GetHasBalancedLinks()
 	return nil
 }
 
@@ -184,18 +186,20 @@ func (c *creation) writeBackup(ctx context.Context, snapshotName string) (*backu
 		c.sendNotice("snapshot %s of the last backup has been deleted: comparing all files, and sending the difference", c.baseSnapshotName)
 	case c.baseSnapshotName != "" && c.isBaseIncomplete:
 		c.sendNotice("the last backup is incomplete: comparing all files, and sending the difference")
+	case c.baseSnapshotName != "" && !c.isBaseBalanced:
+		c.sendNotice("the link counts of the last backup are unchecked or wrong: comparing all files, and sending the difference")
 	}
-	if c.baseSnapshotName == "" || c.isBaseIncomplete {
+	if c.baseSnapshotName == "" || c.isBaseIncomplete || !c.isBaseBalanced {
 		older = nil
 	}
-	root, isIncomplete, err := c.writeTree(ctx, older, snapshot)
+	root, exported, err := c.writeTree(ctx, older, snapshot)
 	if err != nil {
 		return nil, err
 	}
 	created := &backuppb.Backup{
 		Name: fmt.Sprintf("%s-%d", snapshot.Time.UTC().Format(nameTimeLayout), c.run.Number), UnixNanoseconds: snapshot.Time.UnixNano(),
 		SnapshotName: snapshotName, Root: root, InodeCount: snapshot.InodeCount, ByteCount: snapshot.ByteCount,
-		SentSize: c.progress.StoredBytes.Load(), IsIncomplete: isIncomplete,
+		SentSize: c.progress.StoredBytes.Load(), IsIncomplete: exported.isIncomplete.Load(), HasBalancedLinks: exported.links.isBalanced(),
 	}
 	_, err = c.repository.UpdateCatalog(ctx, func(catalog *backuppb.Catalog) error {
 		if slices.ContainsFunc(catalog.Backups, func(stored *backuppb.Backup) bool { return stored.SnapshotName == snapshotName }) {
@@ -226,26 +230,32 @@ func (c *creation) saveCheckpoint(ctx context.Context, root *backuppb.BlobRefere
 	return err
 }
 
-// writeTree returns the durable tree of snapshot. older is the snapshot whose tree the run's base is, or nil.
-func (c *creation) writeTree(ctx context.Context, older, snapshot *client.Snapshot) (_ *backuppb.BlobReference, isIncomplete bool, err error) {
-	base := tree{rowtree.NewReader(c.repository), c.run.Base}
+// writeTree returns the durable tree of snapshot, and the exporter that has finished it. older is the snapshot whose tree the run's base is, or nil.
+func (c *creation) writeTree(ctx context.Context, older, snapshot *client.Snapshot) (_ *backuppb.BlobReference, _ *exporter, err error) {
 	writer := &treeWriter{
 		data: c.repository.NewPackWriter(c.run.Number, &c.progress.StoredBytes), pages: c.repository.NewPackWriter(c.run.Number, &c.progress.StoredBytes),
 		saveCheckpoint: c.saveCheckpoint, interval: cmp.Or(c.CheckpointInterval, checkpointInterval),
-		applying: make(chan struct{}, 1), tree: base, startTime: time.Now(),
+		applying: make(chan struct{}, 1), tree: tree{rowtree.NewReader(c.repository), c.run.Base}, startTime: time.Now(),
 	}
 	defer writer.data.Close()
 	defer writer.pages.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	e := &exporter{
-		snapshot: snapshot, base: base, writer: writer, progress: c.progress,
-		workers: workers.NewPool(workerCount), memory: semaphore.NewWeighted(maxCopySize),
+	newExporter := func() *exporter {
+		return &exporter{
+			snapshot: snapshot, base: writer.tree, writer: writer, progress: c.progress,
+			workers: workers.NewPool(workerCount), memory: semaphore.NewWeighted(maxCopySize),
+		}
 	}
+	e := newExporter()
 	if older == nil {
 		err = e.exportAll(ctx)
-	} else {
-		err = e.exportChanges(ctx, older)
+	} else if err = e.exportChanges(ctx, older); cmp.Or(writer.err, err) == nil && !e.links.isBalanced() {
+		c.sendNotice("the changed entries do not match the changed link counts: comparing all files")
+		if err = writer.applyBatch(ctx); err == nil {
+			e = newExporter()
+			err = e.exportAll(ctx)
+		}
 	}
 	if err == nil {
 		err = e.exportTenants(ctx, c.connection)
@@ -253,7 +263,7 @@ func (c *creation) writeTree(ctx context.Context, older, snapshot *client.Snapsh
 	if err = cmp.Or(writer.err, err); err == nil {
 		err = writer.applyBatch(ctx)
 	}
-	return writer.tree.root, e.isIncomplete.Load(), err
+	return writer.tree.root, e, err
 }
 
 // explainFailure also ends a run whose base is damaged, so that the next one does not resume from it.

@@ -40,6 +40,10 @@ type exporter struct {
 	changed       []client.Inode
 	// relinked has those of changed, sorted, that have lost their parent or their last link.
 	relinked []client.Inode
+	// firstRound has the sorted inodes with rows of their own in base that may differ from it. It is empty unless isIncremental.
+	firstRound []client.Inode
+	// links is the balance of the changes if isIncremental, and otherwise that of the new tree.
+	links linkBalance
 	// isIncomplete is set once a row has damage.
 	isIncomplete atomic.Bool
 
@@ -112,7 +116,8 @@ func (e *exporter) exportChanges(ctx context.Context, older *client.Snapshot) (e
 	if err := lookups.Wait(); err != nil {
 		return err
 	}
-	_, err = e.runRounds(ctx, sortInodes(firstRound))
+	e.firstRound = sortInodes(firstRound)
+	_, err = e.runRounds(ctx, e.firstRound)
 	return err
 }
 
@@ -161,7 +166,17 @@ func (e *exporter) runRounds(ctx context.Context, round []client.Inode) (visited
 		}
 		e.nextRound, e.nextLinked = nil, nil
 	}
+	rowCount := len(visited)
+	visited = sortInodes(visited)
+	e.links.hasRepeatedRow.Store(len(visited) != rowCount)
 	return visited, nil
+}
+
+// removeLinks accounts for a row of the base that the run deletes or replaces.
+func (e *exporter) removeLinks(old keyedRecord) {
+	if e.isIncremental && old.Record != nil {
+		e.links.removeRow(old)
+	}
 }
 
 func (e *exporter) enqueueInode(inode client.Inode, mayHaveOtherNames bool) {
@@ -192,7 +207,16 @@ func (e *exporter) exportInodes(ctx context.Context, inodes []client.Inode) erro
 
 func (e *exporter) exportInode(ctx context.Context, inode *client.SnapshotInode) error {
 	e.progress.Inodes.Add(1)
-	if err := e.writer.addRecords(ctx, newInodeRecord(makeKey(inode.Inode, kindInode), inode)); err != nil {
+	record := newInodeRecord(makeKey(inode.Inode, kindInode), inode)
+	if e.isIncremental {
+		old, err := e.base.getRecord(ctx, record.key)
+		if err != nil {
+			return err
+		}
+		e.removeLinks(keyedRecord{record.key, old})
+	}
+	e.links.addRow(record)
+	if err := e.writer.addRecords(ctx, record); err != nil {
 		return err
 	}
 	// After a rollback of the cluster, the number may have been that of another type of inode.
@@ -208,9 +232,10 @@ func (e *exporter) exportInode(ctx context.Context, inode *client.SnapshotInode)
 
 // deleteRows deletes the rows of inode whose kind is in [startKind, endKind).
 func (e *exporter) deleteRows(ctx context.Context, inode client.Inode, startKind, endKind rowKind) error {
-	for row, err := range e.base.rows.Scan(ctx, e.base.root, makeKey(inode, startKind), makeKey(inode, endKind)) {
+	for old, err := range e.base.scanRecords(ctx, makeKey(inode, startKind), makeKey(inode, endKind)) {
 		if err == nil {
-			err = e.writer.addRecords(ctx, keyedRecord{key: row.Key})
+			e.removeLinks(old)
+			err = e.writer.addRecords(ctx, keyedRecord{key: old.key})
 		}
 		if err != nil {
 			return err
@@ -281,6 +306,7 @@ func (e *exporter) exportEntries(ctx context.Context, directory *client.Snapshot
 // deleteEntries deletes the entries of old that precede endName, or all if that is empty.
 func (e *exporter) deleteEntries(ctx context.Context, old *recordCursor, endName string) error {
 	for ; old.current.Record != nil && (endName == "" || old.current.getName() < endName); old.advance() {
+		e.removeLinks(old.current)
 		if err := e.writer.addRecords(ctx, keyedRecord{key: old.current.key}); err != nil {
 			return err
 		}
@@ -296,12 +322,14 @@ func (e *exporter) compareEntry(changed []changedEntry, entry changedEntry, old 
 	}
 	switch old.advance(); {
 	case client.Inode(record.Inode) != entry.Inode || record.Type != entry.Type:
+		e.removeLinks(record)
 		return append(changed, entry)
 	case entry.isRepeated || hasInode(e.relinked, entry.Inode):
 	case e.isIncremental && (record.Attributes == nil || !hasInode(e.changed, entry.Inode)):
 		// The first round has each changed inode with rows of its own.
 		return changed
 	}
+	e.removeLinks(record)
 	entry.old = record
 	return append(changed, entry)
 }
@@ -327,7 +355,8 @@ func (e *exporter) exportEntryPage(ctx context.Context, directory client.Inode, 
 		switch damage := findEntryDamage(directory, entry, inode); {
 		case damage != "":
 			records[index] = e.newDamagedRecord(key, damage)
-		case isEmbeddable(inode, directory) && inode.HasAllExtents():
+		// A file of the first round keeps its own rows, which need an entry that refers to them.
+		case isEmbeddable(inode, directory) && inode.HasAllExtents() && !hasInode(e.firstRound, entry.Inode):
 			e.progress.Inodes.Add(1)
 			records[index] = newInodeRecord(key, inode)
 			if copies, err = e.planEmbeddedPieces(ctx, copies, inode, records[index].Record, entry.old.GetPieces()); err != nil {
@@ -338,6 +367,7 @@ func (e *exporter) exportEntryPage(ctx context.Context, directory client.Inode, 
 			e.enqueueInode(entry.Inode, !inode.IsDirectory() && inode.LinkCount > 1)
 		}
 		records[index].Inode, records[index].Type = uint64(entry.Inode), entry.Type
+		e.links.addRow(records[index])
 	}
 	if err := e.copyPieces(ctx, copies); err != nil {
 		return err

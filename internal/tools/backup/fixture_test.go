@@ -155,6 +155,7 @@ type inodeSummary struct {
 	Size, Device, DataSize              uint64
 	AccessTime, ModifyTime              int64
 	Xattrs, SymlinkTarget, FirstPath    string
+	HasLostWrites                       bool
 }
 
 type sparseFile interface {
@@ -177,6 +178,7 @@ func (s summaries) addInode(t *testing.T, inodePath string, inode *client.Snapsh
 		Mode: inode.Mode, UID: inode.UID, GID: inode.GID, LinkCount: inode.LinkCount, Size: inode.Size, Device: inode.Device,
 		AccessTime: inode.AccessTime.UnixNano(), ModifyTime: inode.ModifyTime.UnixNano(),
 		Xattrs: fmt.Sprintf("%x", inode.Xattrs), SymlinkTarget: inode.SymlinkTarget, FirstPath: s.firstPaths[inode.Inode],
+		HasLostWrites: inode.HasLostWrites,
 	}
 	// Small files are read whole, since a restore fills their holes.
 	for start, end := int64(0), int64(inode.Size); inode.Mode&syscall.S_IFMT == syscall.S_IFREG && start < int64(inode.Size); start = end {

@@ -102,7 +102,7 @@ func encodeAttributes(inode *client.SnapshotInode) *backuppb.Attributes {
 		Mode: inode.Mode, Uid: inode.UID, Gid: inode.GID, LinkCount: inode.LinkCount, Size: inode.Size, Device: inode.Device,
 		AccessSeconds: inode.AccessTime.Unix(), AccessNanoseconds: uint32(inode.AccessTime.Nanosecond()),
 		ModifySeconds: inode.ModifyTime.Unix(), ModifyNanoseconds: uint32(inode.ModifyTime.Nanosecond()),
-		SymlinkTarget: []byte(inode.SymlinkTarget),
+		SymlinkTarget: []byte(inode.SymlinkTarget), HasLostWrites: inode.HasLostWrites,
 	}
 	for _, name := range slices.Sorted(maps.Keys(inode.Xattrs)) {
 		attributes.Xattrs = append(attributes.Xattrs, &backuppb.Row{Key: []byte(name), Value: inode.Xattrs[name]})
@@ -112,6 +112,7 @@ func encodeAttributes(inode *client.SnapshotInode) *backuppb.Attributes {
 
 func decodeAttributes(inode client.Inode, attributes *backuppb.Attributes) *client.SnapshotInode {
 	decoded := &client.SnapshotInode{SymlinkTarget: string(attributes.SymlinkTarget)}
+	decoded.HasLostWrites = attributes.HasLostWrites
 	decoded.Attributes = client.Attributes{
 		Inode: inode, Mode: attributes.Mode, UID: attributes.Uid, GID: attributes.Gid, LinkCount: attributes.LinkCount,
 		Size: attributes.Size, Device: attributes.Device,

@@ -83,6 +83,7 @@ func (t *transfer) runPass(ctx context.Context, sources []operand, destinationPa
 		t.spawn(&parent.changes, func() { t.copyItems(ctx, parent, page) })
 	}
 	parent.waitForAll()
+	t.commitPendingMarks(ctx)
 	return nil
 }
 

@@ -27,6 +27,9 @@ func (t *transfer) mayReuse(current item) bool {
 	case source.isHardLinked() && !t.mayChangeAttributes(existing):
 		// Linux may deny a link to another user's file.
 		return false
+	case source.isHardLinked() && t.needsLostWritesMark(current):
+		// It may have the mark, and then cannot gain a missing name.
+		return false
 	case source.getType() == syscall.S_IFREG && (existing.Size != source.Size || !existing.ModifyTime.Equal(source.ModifyTime)):
 		return false
 	}
@@ -98,6 +101,9 @@ func (t *transfer) finishFile(ctx context.Context, current item, copied *entry, 
 	if t.isKeptAfter(err) {
 		t.progress.Unchanged.Add(1)
 		return
+	}
+	if err == nil {
+		err = t.restoreLostWritesMark(ctx, current, copied)
 	}
 	if err == nil {
 		err = current.source.checkACL()

@@ -123,9 +123,10 @@ type transfer struct {
 	// memory and verifyMemory count bytes. They are apart, so that no small read queues behind a batch.
 	memory, verifyMemory *semaphore.Weighted
 	// blockMemory counts the buffers of large files. It is memory, unless the source has buffers of its own.
-	blockMemory *semaphore.Weighted
-	load        volumeLoad
-	hardLinks   hardLinkTable
+	blockMemory  *semaphore.Weighted
+	load         volumeLoad
+	hardLinks    hardLinkTable
+	pendingMarks pendingMarks
 	// opened holds the directories that the operands name, by path. Only the goroutine of the entry point uses it.
 	opened map[string]directory
 	// canonicalPaths maps the path of a source operand to one without symbolic links. It is read-only once the copy has started.

@@ -49,6 +49,7 @@ func DescribeInode(view kv.Reader, inode volume.InodeID) *metapb.EntryDescriptio
 	}
 	return &metapb.EntryDescription{
 		Attributes: record.Attributes, Xattrs: readXattrs(view, record), Extents: extents, HasAllExtents: end == volume.MaxFileSize,
+		HasLostWrites: record.HasLostWrites,
 	}
 }
 
