@@ -405,6 +405,7 @@ Bugs:
 - [`kivo node trust-disk` was refused after a disk replacement](bug-trust-disk-refused-after-swap.md)
 - [`trust-disk` was refused with several nodes per region](bug-trust-disk-with-several-nodes.md)
 - [A node that had missed a restore deleted the restored chunks](bug-unrestored-node-deletes-chunks.md)
+- [Added nodes form a second quorum after a rollback](bug-added-nodes-form-second-quorum.md)
 - [An unrestored node waited for nodes that were added after the backup](bug-unrestored-node-waits-for-added-nodes.md)
 
 ## Snapshots, backups and tenants
