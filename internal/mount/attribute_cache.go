@@ -45,7 +45,8 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 		reply.extension = extension
 	}
 	// A stat must reach commitForStat while the file has buffered data, and a path walk must reach waitForBarriers.
-	needsRequests := attributes.HasBufferedData || cache.barriers[inode] != nil
+	// A read that must fail has to send its GETATTR, since a mapping of another descriptor may have filled the pages.
+	needsRequests := attributes.HasBufferedData || cache.barriers[inode] != nil || node.hasFailedReader()
 	// The open that created a file goes on to check its permissions. The commit of its data would have to revoke
 	// that timeout, and since the reply may then count as discarded, the next reader would have to raise the size.
 	isAboutToChange := node.followsCreate && reply.opcode == fusedev.OpcodeGetAttr

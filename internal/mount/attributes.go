@@ -26,6 +26,8 @@ const (
 
 var errAttributesAfterLoss = fmt.Errorf("an open descriptor of the file has lost writes: %w", syscall.EIO)
 
+var errCachedReadAfterLoss = fmt.Errorf("the descriptor may have read writes that were lost: %w", syscall.EIO)
+
 // encodeAttributes counts no hole in a file whose pages may have stores. tar --sparse does not read a file without blocks.
 func (handler *handler) encodeAttributes(identity client.Inode, attributes *client.Attributes, out *fuse.Attr) {
 	allocatedSize := attributes.AllocatedSize
@@ -57,6 +59,8 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 	if isForRead(input) {
 		if file := handler.files.getFile(input.Fh()); file != nil && file.isLost {
 			return getStatus(errStateLost)
+		} else if file != nil && handler.cache.pages.isFailedReader(file) {
+			return getStatus(errCachedReadAfterLoss)
 		}
 	}
 	inode := handler.cache.getIdentity(input.NodeId)

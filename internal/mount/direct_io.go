@@ -27,10 +27,28 @@ func (cache *pageCache) usesDirectIOLocked(file *openFile, node *node, attribute
 	wasResized := attributes.IsResized && file.flags&executeFlag == 0
 	mayBeResized := wasResized || attributes.Size == 0 || file.isWritable() || node.content.GetFileCounts().Writers > 0
 	isChanging := !isLeasedAs(file.inode, attributes) || time.Since(node.content.GetRecallTime()) < directIOPeriod
-	// A descriptor that must fail would read the pages that this one fills, without a request.
-	hasFailedReader := node.hasLostWrites && slices.ContainsFunc(node.files, func(other *openFile) bool { return !other.isDirect && other.isUnreadable() })
+	// A descriptor that must fail would map or send the pages that this one fills, without a request.
+	hasFailedReader := node.hasFailedReader()
 	// Otherwise fuse_file_mmap would refuse MAP_SHARED.
 	return (mayBeResized || isChanging || hasFailedReader) && cache.canMapDirectFiles()
+}
+
+// hasFailedReader reports whether isFailedReaderLocked holds for one of the node's files. It needs the cache's mutex.
+func (node *node) hasFailedReader() bool {
+	return node.hasLostWrites && slices.ContainsFunc(node.files, (*openFile).isFailedReaderLocked)
+}
+
+// isFailedReaderLocked reports whether file reads through the page cache, and must fail because of a loss.
+func (file *openFile) isFailedReaderLocked() bool { return !file.isDirect && file.isUnreadable() }
+
+// isFailedReader takes the mutex only after a loss.
+func (cache *pageCache) isFailedReader(file *openFile) bool {
+	if !file.isUnreadable() {
+		return false
+	}
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return file.isFailedReaderLocked()
 }
 
 // canMapDirectFiles reports whether the kernel allows shared mappings of files that are opened for direct I/O.
