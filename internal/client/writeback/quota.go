@@ -136,6 +136,7 @@ func (file *File) reserveGrowthLocked(requested *change, lease *writelease.Lease
 	if requested.reservesSize && file.getFirstLocked() == nil {
 		quota.reservedSize = max(quota.reservedSize, quota.size)
 	}
+	requested.completesOverwrite = quota.size < quota.reservedSize && size >= quota.reservedSize
 	requested.refill = file.findRefillLocked(lease.Session(), size)
 	chargedSize := min(size, max(quota.size, quota.reservedSize))
 	charge := quotaCharge{quota.account, size - chargedSize - requested.refill.GetOverlap(chargedSize, size)}
