@@ -40,11 +40,20 @@ A later independent test trimmed 6 MiB to 2 MiB, emptied the file through the sa
 The descriptor now keeps the latter as `nextRefill`, which takes over when the file reaches the end of the overwrite. One merged range would also cover the released bytes between the two.
 The tests are `operator/emptying_after_trim_drops_refill_range`, `TestEmptyingKeepsTheRangeOfAnEarlierTrim` and `TestEmptyingRecoversNoBytesThatAnotherFileHasTaken`.
 
+## A trim behind the end of an overwrite
+
+Another test emptied a file, filled it to exactly its previous size, trimmed it, and got `EDQUOT` for the tail after a daemon restart (`operator/restart_after_second_trim_loses_refill`).
+The growth was within the reservation, so it shared a commit with the trim. The mount ended the overwrite's range. The shard never saw the full size, kept the reservation and reported no excess, and the restart ended that reservation.
+A write that completes an overwrite now gets its own commit before a trim, as other growth does. That costs one commit for this sequence, in tenants only.
+
 ## Limits
 
 - By reading, trims in several shards within one round of the coordinator each keep the same excess, and a division in flight can undo the lowering of a share. Dividing the excess among the shards would
   instead refuse the plain case in most shards. The overdraft still bounds a tenant's certificate.
 - `truncate(2)` has no descriptor, and keeps nothing.
+- A refilled range counts as ordinary usage, so it can take the space that a second file's trim has released meanwhile. `operator/refill_takes_space_of_other_trim` is expected to fail.
+  Giving the second descriptor a range too was rejected by reasoning, and not built: a third file can take the released space first, and the two refills then exceed the usage before the trims.
+  The shard would have to withhold each range from the limit until its descriptor ends, which is a reservation for every trim above the limit.
 - A slot has one range, so a daemon restart during such an overwrite drops the range of the earlier trim.
 - Until version 5 is finalized, only buffered changes use a range, and a trim gets none.
 
