@@ -9,7 +9,7 @@
   So `Descriptor.Replace` makes both changes under one use of the lease, and a recall waits for the second. The test is unchanged.
 - **Test.** `TestRecallDoesNotSplitWriteFile`: 0 of 30 fail.
 - **A gap in the fix.** An independent test of it found that two goroutines of one client still saved a mixed file, since the lease excludes only other clients.
-  Calls of `Replace` on one file now take turns. `TestWriteFileCallsOfOneClientDoNotMix` shows it. That client's own reads can still see the empty file, as on a local disk.
+  Calls of `Replace` on one file now take turns. `TestWriteFileCallsOfOneClientDoNotMix` shows it. That client's own reads can still see the empty file, and two calls on an absent name can still mix, as on a local disk.
 - **Cost.** A recall can wait for a full write buffer, for at most 1 s.
 - **Not chosen.** Letting the test accept any empty read that overlaps a save would also have hidden a truncation that a fault commits alone.
   One change for both parts would have needed its own rules for quotas and for marks of lost writes.
