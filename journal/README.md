@@ -187,6 +187,7 @@ Bugs:
 - [Released ranges caused ENOLCK](bug-released-ranges-enolck.md)
 - [A dead session never expired while the control leader kept changing](bug-session-outlives-leader-changes.md)
 - [A mapping slowed every unlock](bug-slow-unlock.md)
+- [A daemon that died in `cachestat` hung its mount](bug-cachestat-hangs-dying-daemon.md)
 - [A contended lock took two commits per holder](bug-handover-commits-twice.md)
 - [One stopped shard kept a mount from all healthy shards](bug-stopped-shard-blocks-session.md)
 - [An unanswered grant counted as a lost lock](bug-unanswered-lock-grant.md)

@@ -34,6 +34,6 @@ Tests: `TestUnlockSavesAStoreAfterUnlocksOfCleanPages` and `TestProbeReportsClea
 | 20 | 306 | 2,751 |
 | 200 | 4 | 1,070 |
 
-These are medians of three seconds in one run each, on Linux 7.3 at a load average of several hundred. Nothing changes without `CAP_SYS_ADMIN`, before Linux 6.16, or for a file with over
+These are medians of three seconds in one run each, on Linux 7.3 at a load average of several hundred. Nothing changes without `CAP_SYS_ADMIN` and [`CAP_FOWNER`](bug-cachestat-hangs-dying-daemon.md), before Linux 6.16, or for a file with over
 2,048 cached pages, each of which `cachestat` would visit. Both scripts stay marked, because they compare times.
 Rejected by reasoning: ending the lease of an idle mapping would drop pages that a read from another file system may have pinned, and `syncfs` does not wait for FUSE's write-back on every kernel.

@@ -42,10 +42,12 @@ func CheckDevice() error {
 	return device.Close()
 }
 
-func canMountDirectly() bool {
+func canMountDirectly() bool { return hasCapability(unix.CAP_SYS_ADMIN) }
+
+func hasCapability(capability int) bool {
 	var sets [2]unix.CapUserData
 	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
-	return err == nil && sets[0].Effective&(1<<unix.CAP_SYS_ADMIN) != 0
+	return err == nil && sets[0].Effective&(1<<capability) != 0
 }
 
 // openDevice opens the device in blocking mode, outside the runtime's poller.

@@ -16,9 +16,13 @@ const (
 	noProbe = -1
 )
 
+// canProbePages reports whether cachestat skips its check of the write permission. That check can send a GETATTR,
+// for which a dying daemon would wait forever.
+var canProbePages = sync.OnceValue(func() bool { return hasCapability(unix.CAP_FOWNER) })
+
 // pageProbes holds the daemon's copies of the private descriptors of write-backs, by node ID. They tell whether a file needs one.
 //
-// The daemon can hold these descriptors of its own mount: cachestat takes no lock and sends no request,
+// The daemon can hold these descriptors of its own mount: if canProbePages, cachestat takes no lock and sends no request,
 // and neither does their close, because the supervisor's opens get FOPEN_NOFLUSH.
 // They keep the connection open after an umount, so all are closed after writeBackIdleTimeout without a use.
 type pageProbes struct {

@@ -38,7 +38,7 @@ type writeBackSocket struct {
 // WriteBackPages writes back the dirty pages of a file, and keeps them cached. It may cause an OPEN, and leaves the file open; see CloseFile.
 // Before Linux 6.16 it does not wait for the WRITE requests.
 func (link *Link) WriteBackPages(target Target) error {
-	if link.probes.needsDescriptor(target.NodeID) {
+	if link.probes.needsDescriptor(target.NodeID) && canProbePages() {
 		return link.callWriteBack(target.NodeID, requestProbe)
 	}
 	return link.callWriteBack(target.NodeID, requestWriteBack)
