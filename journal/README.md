@@ -381,6 +381,7 @@ Bugs:
 - [Logs kept for a down region filled the disk](bug-logs-fill-disk.md)
 - [Logs kept for a hung disk filled the leader's](bug-logs-for-hung-disk.md)
 - [Deletions under a snapshot exhausted the disks](bug-deletion-under-snapshot.md)
+- [A snapshot schedule kept a full volume full](bug-schedule-keeps-deleted-files.md)
 - [A returning node had no space for its Raft snapshots](bug-catch-up-without-space.md)
 - [A node did not start on an exhausted disk](bug-start-without-space.md)
 - [A damaged state had no space for its salvage](bug-salvage-without-space.md)

@@ -96,3 +96,17 @@ A model that wrote none of them compared each with its previous form, by reading
 | `killed_close_counts_as_failed` | It uses the library's `sum_metric` | Accepted: the same sums, which now also parse an exponent |
 | `directory_fsync_misses_create_lost_with_daemon` | It uses the shared setup, which leaves the directory empty | Stricter: it passed if its `open` failed, and now starts again or ends with `ERROR` |
 | `hidden_caller_detaches_nested_mount` | Its create follows the restart at once, not 3 s after the kill | Accepted: that is within the previous daemon's timeouts, where only the kept name protects the mount. The variant with a hard link covers the time after them |
+
+## Full disks, deep trees and waits
+
+Independent testers read these changes. The other tests that changed with them are as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| `data/damaged_state_has_no_space_for_salvage` | More assertions, but a timeout of 90 s instead of 60, and no damage that a running node finds |
+| `data/deletion_under_snapshot_exhausts_disks` | More assertions, but 60 s instead of 45, and one small disk instead of a quorum |
+| `data/restarted_node_has_no_space_for_snapshots` | More assertions, but 90 s instead of 60, one shard, and a leader with space |
+| `connectors/rm_fails_on_deep_tree` | Weaker: it stops after 200 levels. `--full` is the original, which no list runs |
+| `mount/stalled_lookup_restores_removed_name` | It passed twice on 99b50fae for the reader, so it may not detect its bug |
+
+CI had skipped the first three. Their originals are in `full_size.txt`, with the suffix `_at_full_size`, and each passed once on the first build of the fix.

@@ -12,6 +12,7 @@ import (
 
 // Collection copies the rows that a snapshot keeps to the history, which frees nothing. On a full disk such an item therefore
 // stays in its queue, where the snapshot reads it just as well, until space is free or the snapshot is deleted.
+// An item whose chunks exceed its rows may use the reserve for history, because a schedule would otherwise keep those chunks forever.
 
 const (
 	// historyCopyRate, in bytes per second and node, is low enough that the replicas report a full disk before its reserve is used.
@@ -51,7 +52,7 @@ func (s *service) completeWithinSpace(ctx context.Context, shard volume.ShardID,
 
 func (s *service) hasSpace(shard volume.ShardID, cost namespace.CompletionCost) bool {
 	purpose := disk.PurposeGrowth
-	if cost.FreedSize > cost.CopiedSize {
+	if cost.FreedSize+cost.RetainedSize > cost.CopiedSize {
 		purpose = disk.PurposeHistory
 	}
 	return cost.CopiedSize == 0 || s.IsShardFull == nil || !s.IsShardFull(shard, purpose)

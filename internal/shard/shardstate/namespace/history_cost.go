@@ -22,6 +22,8 @@ type CompletionCost struct {
 	CopiedSize uint64
 	// FreedSize is the data that no snapshot keeps.
 	FreedSize uint64
+	// RetainedSize is the data in chunks that only the existing snapshots keep afterwards. While the item stays queued, each new snapshot keeps it too.
+	RetainedSize uint64
 }
 
 // EstimateCompletionCosts returns the costs of as many of the first items as one command should complete, and at least one.
@@ -40,6 +42,7 @@ func EstimateCompletionCosts(store kv.Reader, items []*metapb.QueueItem) []Compl
 			readSize += rowSize + historyRowOverhead
 			if catalog.isCovered(birth, catalog.getEpoch()) {
 				cost.CopiedSize += uint64(rowSize + historyRowOverhead)
+				cost.RetainedSize += uint64(max(dataSize-rowSize, 0))
 			} else {
 				cost.FreedSize += uint64(dataSize)
 			}
