@@ -559,6 +559,7 @@ Bugs:
 - [What calls cost a saturated replica](cost-of-calls.md)
 - [Where a save's time goes](save-phases.md) (patches: [save-phases-variants](save-phases-variants.patch))
 - [The peak with version 5](peak-version-5.md)
+- [What the fixes at the limits cost](cost-of-limit-fixes.md)
 - [Where the time goes at full size](where-the-time-goes.md) (patches: [where-the-time-goes-slices](where-the-time-goes-slices.patch))
 
 ## Testing and the code

@@ -45,3 +45,5 @@ Two tests failed once in a full run on a host with heavy steal:
   West's node could then still commit the write (inferred from the log's times), as a failed call allows. The test now waits until the session is fenced.
 - The audit of `kivo verify` met the placeholder of a lost create, and repeated its `EIO` until the deadline. It now unlinks it, as the manual says,
   and the check of availability requires a failed save of that mount in a directory that was removed.
+
+`TestSavesAndReadsUnderFaults` later failed once in CI, through [a bug in `WriteFile`](bug-recall-splits-write-file.md). With that fixed, 10,200 executions of the 1,612 short tests under the randomized scheduler had no failure.
