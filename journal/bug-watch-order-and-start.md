@@ -10,7 +10,8 @@
 
 **Order.** A prepare follows the start of its call and precedes the return, so its position is ordered with every call that does not overlap it.
 A watch that starts between a prepare and its resolution has no event for it, but its listing waits for the locked name.
-A replica that resolves a transaction whose prepare it has not recorded, after its restart or the finalization of version 5, yields a gap: its positions must agree with those of other replicas.
+A replica that resolves a transaction whose prepare it has not seen, after its restart, yields a gap: its positions must agree with those of other replicas.
+At first the finalization of version 5 did so too, which 12 of 3,000 seeds of the simulation reported as a gap without a fault. A replica now notes each prepare of version 4, and records its changes at the resolution.
 
 **Rejected** (reasoned). Later changes of the directory could wait for the resolution, which costs writers a round trip. Their records could be deferred until then,
 but a watch that starts in between would repeat acknowledged changes.

@@ -79,6 +79,8 @@ type Log struct {
 	lastDirectories []volume.InodeID
 	// intents has the unresolved transactions whose prepare has added changes.
 	intents map[IntentID]intent
+	// deferredIntents has those whose prepare this log has seen under an earlier cluster version. Every replica adds their changes at the resolution.
+	deferredIntents map[IntentID]bool
 }
 
 type segment struct {

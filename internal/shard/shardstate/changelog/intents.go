@@ -41,11 +41,32 @@ func (log *Log) AddIntent(index uint64, id IntentID, changes []Change) {
 	log.intents[id] = added
 }
 
+// DeferIntent notes a prepare that adds no changes. It does nothing if log is nil.
+func (log *Log) DeferIntent(id IntentID) {
+	if log == nil {
+		return
+	}
+	if log.deferredIntents == nil {
+		log.deferredIntents = map[IntentID]bool{}
+	}
+	log.deferredIntents[id] = true
+}
+
+// TakeDeferredIntent forgets id, and reports whether DeferIntent has noted it.
+func (log *Log) TakeDeferredIntent(id IntentID) bool {
+	if log == nil || !log.deferredIntents[id] {
+		return false
+	}
+	delete(log.deferredIntents, id)
+	return true
+}
+
 // ResolveIntent sets the status of the changes of id, which the entry at index resolves. It reports false if the log has not seen such changes.
 func (log *Log) ResolveIntent(index uint64, id IntentID, status Status) bool {
 	if log == nil {
 		return false
 	}
+	delete(log.deferredIntents, id)
 	resolved, isFound := log.intents[id]
 	if !isFound {
 		return false

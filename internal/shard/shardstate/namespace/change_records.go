@@ -62,19 +62,21 @@ func getIntentID(id *metapb.TransactionID) changelog.IntentID {
 func (s *stage) recordPrepare() {
 	if s.Version.RecordsChangesAtPrepare() {
 		s.ChangeLog.AddIntent(s.Index, getIntentID(s.transaction.Id), s.listChanges())
+	} else {
+		s.ChangeLog.DeferIntent(getIntentID(s.transaction.Id))
 	}
 }
 
 // recordCommit records the changes of the local names, unless their prepare has.
 func (s *stage) recordCommit() {
 	switch {
-	case !s.isResolving || !s.Version.RecordsChangesAtPrepare():
+	case !s.isResolving || s.ChangeLog.TakeDeferredIntent(getIntentID(s.transaction.Id)) || !s.Version.RecordsChangesAtPrepare():
 		for _, change := range s.listChanges() {
 			s.ChangeLog.Add(s.Index, change)
 		}
 	case s.ChangeLog.ResolveIntent(s.Index, getIntentID(s.transaction.Id), changelog.StatusCommitted):
 	case len(s.listChanges()) > 0:
-		// The prepare preceded this log or this version. Other replicas may have the changes, and positions must agree with theirs.
+		// The prepare preceded this log. Other replicas may have the changes, and positions must agree with theirs.
 		s.ChangeLog.SkipEntry(s.Index)
 	}
 }
