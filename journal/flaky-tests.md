@@ -47,3 +47,6 @@ Two tests failed once in a full run on a host with heavy steal:
   and the check of availability requires a failed save of that mount in a directory that was removed.
 
 `TestSavesAndReadsUnderFaults` later failed once in CI, through [a bug in `WriteFile`](bug-recall-splits-write-file.md). With that fixed, 10,200 executions of the 1,612 short tests under the randomized scheduler had no failure.
+
+`stress/cross_shard_renames_starve_hub_reads` once missed its precondition, because two of its three numeric directories shared a shard. Placement allows that if the shard is nearly empty (by reading).
+The script now skips such a name. Its load and its limit are unchanged.
