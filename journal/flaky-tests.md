@@ -49,4 +49,4 @@ Two tests failed once in a full run on a host with heavy steal:
 `TestSavesAndReadsUnderFaults` later failed once in CI, through [a bug in `WriteFile`](bug-recall-splits-write-file.md). With that fixed, 10,200 executions of the 1,612 short tests under the randomized scheduler had no failure.
 
 `stress/cross_shard_renames_starve_hub_reads` once missed its precondition, because two of its three numeric directories shared a shard. Placement allows that if the shard is nearly empty (by reading).
-The script now skips such a name. Its load and its limit are unchanged.
+The script now skips such a name. A second reader confirmed that its load and its limit are unchanged.
