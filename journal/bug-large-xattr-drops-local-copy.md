@@ -5,3 +5,4 @@
 - **Cause.** Only `ENOTSUP` counted as a refusal of an attribute. ext4 answers `ENOSPC`.
 - **Fix.** On a local file system, `ENOSPC`, `E2BIG` and `ERANGE` count too. The file is copied, and its path still fails.
 - **Test.** `operator/local_restore_omits_file_with_large_xattr`.
+- **Cost.** Not timed. On a full local disk, a copy can lack its attributes; its path then fails.

@@ -5,4 +5,5 @@
 - **Cause.** Collection left each deleted file queued, since its rows would be copied to the history. A queued file's rows are live, so every later snapshot kept them too.
 - **Fix.** A file whose chunks exceed its rows is collected within the reserve for history. Its chunks then go with the snapshots that exist.
 - **Test.** `data/later_snapshot_keeps_deleted_files`.
+- **Cost.** Not timed. Collection uses more of the reserve for history, so deletions under a snapshot can get `ENOSPC` sooner.
 - **Still open, by reading.** Files with only inline data stay queued. The whole fix is that a deleted file's rows die in the epoch of its unlink, which changes apply, and has not been tried.
